@@ -24,7 +24,9 @@ def run(cluster, restores):
     cluster.found()
     if restores:
         assert cluster.command("restore", "--connect", cluster.address(0), "--from", backup).returncode == 0
-    answers = [cluster.insist(text) for text in ("INSERT INTO files VALUES (2, 1, 'b.txt')", "UPDATE files SET size = 2")]
+    answers = [
+        cluster.insist(text) for text in ("INSERT INTO files VALUES (2, 1, 'b.txt')", "UPDATE files SET size = 2")
+    ]
     expect(not any(answer.error for answer in answers), f"an insert and an update of another column gave {answers}")
 
 

@@ -32,16 +32,18 @@ record ArrayElements(ExpressionBinder binder, Type compared) {
 
   /** Whether an array's elements are known as the statement is bound. */
   static boolean areListed(@Nullable OperandContext array, Binding binding) {
-    return switch (array) {
-      case ArrayContext listed -> listed.subquery() == null;
-      case CastContext cast ->
-          cast.type().array != null && areListed(ExpressionBinder.bare(cast.expression()), binding);
-      case PostfixCastContext cast ->
-          cast.type().array != null && areListed(cast.operand(), binding);
-      case ParameterContext parameter -> isGiven(binding.parameter(parameter));
-      case QuotedContext _, KeywordValueContext _ -> true;
-      case null, default -> false;
-    };
+    return array != null
+        && switch (array) {
+          case ArrayContext listed -> listed.subquery() == null;
+          case CastContext cast ->
+              cast.type().array != null
+                  && areListed(ExpressionBinder.bare(cast.expression()), binding);
+          case PostfixCastContext cast ->
+              cast.type().array != null && areListed(cast.operand(), binding);
+          case ParameterContext parameter -> isGiven(binding.parameter(parameter));
+          case QuotedContext _, KeywordValueContext _ -> true;
+          default -> false;
+        };
   }
 
   /** In a function's body, a parameter may be any expression. */
