@@ -149,12 +149,21 @@ public final class SharedPlanner implements Planner {
   }
 
   private void add(Relation.View view, Predicate<Step> mayFilterAfter) {
-    graph.usePlanVersion(view.planVersion());
-    if (graph.mayUseOldTypes(view.query()) && !canPlan(view)) {
+    if (needsTrial(view) && !canPlan(view)) {
       addSuspended(view, new Suspension(Suspension.UPGRADE, 0, 0, false));
     } else {
       addOperators(view, mayFilterAfter);
     }
+  }
+
+  /** A trial copies the whole plan. Only a join took its types from the operator that it reads. */
+  boolean needsTrial(Relation.View view) {
+    graph.usePlanVersion(view.planVersion());
+    return graph.mayUseOldTypes(view.query()) && hasJoin(view.query());
+  }
+
+  private static boolean hasJoin(Rel query) {
+    return query instanceof Rel.Join || query instanceof Rel.AsOf || Rels.inputs(query).stream().anyMatch(SharedPlanner::hasJoin);
   }
 
   /**

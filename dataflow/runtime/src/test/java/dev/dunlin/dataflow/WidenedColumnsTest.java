@@ -59,6 +59,12 @@ class WidenedColumnsTest {
   }
 
   @Test
+  void aReplayCopiesThePlanOnlyForAJoin() {
+    assertThat(planner.needsTrial(sql.view(FEES).withPlanVersion(7))).isTrue();
+    assertThat(planner.needsTrial(sql.view("SELECT sum(cents * 2) FROM pay").withPlanVersion(7))).isFalse();
+  }
+
+  @Test
   void aTrialMeetsTheTypesOfTheLivePlan() {
     Planner trial = planner.plan().newTrialPlanner();
     Relation.View view = sql.view(FEES).withPlanVersion(7);
