@@ -163,7 +163,9 @@ public final class SharedPlanner implements Planner {
   }
 
   private static boolean hasJoin(Rel query) {
-    return query instanceof Rel.Join || query instanceof Rel.AsOf || Rels.inputs(query).stream().anyMatch(SharedPlanner::hasJoin);
+    return query instanceof Rel.Join
+        || query instanceof Rel.AsOf
+        || Rels.inputs(query).stream().anyMatch(SharedPlanner::hasJoin);
   }
 
   /**

@@ -61,7 +61,8 @@ class WidenedColumnsTest {
   @Test
   void aReplayCopiesThePlanOnlyForAJoin() {
     assertThat(planner.needsTrial(sql.view(FEES).withPlanVersion(7))).isTrue();
-    assertThat(planner.needsTrial(sql.view("SELECT sum(cents * 2) FROM pay").withPlanVersion(7))).isFalse();
+    assertThat(planner.needsTrial(sql.view("SELECT sum(cents * 2) FROM pay").withPlanVersion(7)))
+        .isFalse();
   }
 
   @Test
