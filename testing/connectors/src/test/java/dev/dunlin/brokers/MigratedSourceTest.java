@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -183,5 +184,39 @@ class MigratedSourceTest {
     feed.send(1, "{'id':1,'merchant':{'id':7}}");
     rig.sql(feed.awaitStallAt(0, "was renamed"));
     assertThat(feed.rows()).containsExactly("1|7|{\"id\": 7}");
+  }
+
+  @Test
+  void aCorrectionKeepsTheDefaultThatItsRowOnceGot(Rig rig) throws Exception {
+    String columns = "(id INT PRIMARY KEY, n INT, state TEXT DEFAULT 'new', memo TEXT)";
+    Feed feed = Feed.create(rig, "redefaulted", 1, columns, ", format = 'upsert'");
+    feed.send(1, "{'n':1}");
+    feed.send(2, "{'n':1,'state':'paid'}");
+    rig.awaitRead("redefaulted");
+    rig.sql("ALTER TABLE redefaulted ALTER state DROP DEFAULT");
+    rig.sql("ALTER TABLE redefaulted ALTER memo SET DEFAULT 'none'");
+    feed.send(1, "{'n':2,'trace':7}");
+    feed.send(3, "{'n':2}");
+    feed.send(2, "{'n':2}");
+    var _ = feed.awaitStallAt(4, "would wipe");
+    assertThat(rig.sql("SELECT * FROM redefaulted ORDER BY id"))
+        .containsExactly("1|2|new|null", "2|1|paid|null", "3|2|null|none");
+  }
+
+  @Test
+  void aNewReaderKnowsThatARecordCameAfterItsKeysRowWasSaved(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "relayed", 2, FEES, ", format = 'upsert'");
+    feed.send(1, "{'fee':1}");
+    rig.awaitRead("relayed");
+    Thread.sleep(8000);
+    // The stall has each reader replaced before the correction is saved.
+    rig.sql("ALTER TABLE relayed RENAME fee TO charge");
+    long slowClock = System.currentTimeMillis() - 600_000;
+    rig.producer.send(new ProducerRecord<>("relayed", 1, slowClock, "1", "{\"fee\":2}")).get();
+    rig.awaitRows(
+        "SELECT state FROM dunlin.sources WHERE name = 'relayed' AND kafka_partition = 1",
+        "stalled");
+    rig.sql("ALTER SOURCE relayed SET (paths = 'charge: fee')");
+    assertThat(feed.rows()).containsExactly("1|2");
   }
 }

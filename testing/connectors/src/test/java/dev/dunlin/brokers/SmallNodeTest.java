@@ -49,6 +49,22 @@ class SmallNodeTest {
   }
 
   @Test
+  void batchesThatAreLargerThanWasAskedForWaitForRoom() throws Exception {
+    try (Rig rig = new Rig(folder, 3, 256, "--cores-per-node=1")) {
+      int sources = 150;
+      rig.createTopic("bulky", 1, Map.of("max.message.bytes", "4000000"));
+      rig.sql("CREATE TABLE bulky (n INT)");
+      for (int source = 0; source < sources; source++) {
+        rig.sql(
+            "CREATE SOURCE bulky%d INTO bulky WITH (%s)".formatted(source, rig.options("bulky")));
+      }
+      send(rig, "bulky", "none", 3, 3_900_000);
+      rig.awaitRows("SELECT count(*) FROM bulky", "" + sources * 3);
+      assertThat(rig.sql("SELECT count(*) FROM dunlin.nodes WHERE up")).containsExactly("3");
+    }
+  }
+
+  @Test
   void headersAndWideStoredRowsCountToo() throws Exception {
     try (Rig rig = new Rig(folder, 3, 384, "--cores-per-node=1")) {
       rig.createTopic("traced", 1);

@@ -101,6 +101,7 @@ public final class JsonRow {
 
   public void clear() {
     Arrays.fill(tokens, null);
+    Arrays.fill(texts, "");
     unknownFields.clear();
     fieldsOnlyOfPaths.clear();
     metadata.clear();

@@ -124,6 +124,12 @@ final class BinaryRecords implements Decoder.Format {
         || inner.mayHideKey(record);
   }
 
+  @Override
+  public void forgetLast() {
+    last = null;
+    inner.forgetLast();
+  }
+
   private Decoder.Effect stallAt(ConsumerRecord<byte[], byte[]> record, SqlException cause) {
     return Decoder.Effect.stalling(
         cause.withDetail(

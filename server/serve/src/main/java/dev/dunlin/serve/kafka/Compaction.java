@@ -104,7 +104,7 @@ final class Compaction {
     if (!isKeyed) {
       return Exposure.NONE;
     }
-    long ageMillisMax = hasGap ? SETTINGS_AGE_MILLIS_MAX : Shift.HEARTBEAT_MILLIS;
+    long ageMillisMax = hasGap ? SETTINGS_AGE_MILLIS_MAX : ProgressReports.HEARTBEAT_MILLIS;
     if (settingsAtMillis < Shift.nowMillis() - ageMillisMax) {
       settingsAtMillis = Shift.nowMillis();
       retentionMillis = topic.tombstoneRetentionMillis();
@@ -139,7 +139,9 @@ final class Compaction {
     if (end != null && from.offset() >= end.offset()) {
       awaited.remove(part);
       long step =
-          Math.min(Math.min(saved.retentionMillis(), retention) / STEPS, Shift.HEARTBEAT_MILLIS);
+          Math.min(
+              Math.min(saved.retentionMillis(), retention) / STEPS,
+              ProgressReports.HEARTBEAT_MILLIS);
       if (Math.abs(end.seenAtMillis() - saved.caughtUpMillis()) > step) {
         return new Exposure(end.seenAtMillis(), retention, backlogEnd);
       }

@@ -68,6 +68,7 @@ public final class ConnectorHost implements AutoCloseable {
         if (status.ready() || !shifts.isEmpty()) {
           follow(connectors(), status);
         }
+        shifts.values().forEach(Shift::watch);
       }
     } finally {
       shifts.values().forEach(Shift::stop);

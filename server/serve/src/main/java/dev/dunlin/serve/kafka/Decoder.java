@@ -138,6 +138,9 @@ final class Decoder {
     /** Whether the record that has just failed says that it deletes a row. */
     boolean deletes(ConsumerRecord<byte[], byte[]> record);
 
+    /** Lets go of the last record, which nothing counts. */
+    default void forgetLast() {}
+
     /** After {@link #targetsOf}: whether that record is a row, and may have a key in a bad part. */
     default boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
       return false;

@@ -27,7 +27,7 @@ public record PartStatus(Connector connector, Progress progress, State state) {
 
   /** It has missed two heartbeats. */
   private static final long SILENCE_MICROS_MAX =
-      TimeUnit.MILLISECONDS.toMicros(Shift.HEARTBEAT_MILLIS * 5 / 2);
+      TimeUnit.MILLISECONDS.toMicros(ProgressReports.HEARTBEAT_MILLIS * 5 / 2);
 
   /** One for each part of each connector, in their order. */
   public static List<PartStatus> of(List<Connector> connectors, List<Progress> saved) {

@@ -3,9 +3,12 @@ package dev.dunlin.serve.kafka;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
@@ -20,6 +23,8 @@ final class PartitionEnds {
 
   /** For each partition. A reader that lags for longer then knows less of when records came. */
   private static final int PAST_ENDS_MAX = 600;
+
+  private static final int SAVED_ENDS_MAX = 16;
 
   /**
    * A partition's end leaves out records that a follower lacks. By default, its leader gives up on
@@ -45,6 +50,38 @@ final class PartitionEnds {
   PartitionEnds(Shift shift, Topic topic) {
     this.shift = shift;
     this.topic = topic;
+    shift.parts.forEach(this::recall);
+  }
+
+  /**
+   * The ends that tell when the records from an offset on came, for the next reader. Each is an
+   * offset, a version and a time.
+   */
+  String pastFrom(int part, long offset) {
+    NavigableMap<Long, Look> past = pastOf(part);
+    return past
+        .tailMap(Objects.requireNonNullElse(past.floorKey(offset), offset))
+        .entrySet()
+        .stream()
+        .limit(SAVED_ENDS_MAX)
+        .map(end ->
+            end.getKey() + ":" + end.getValue().version() + ":" + end.getValue().clockMillis())
+        .collect(Collectors.joining(","));
+  }
+
+  private void recall(int part) {
+    String saved = shift.pastEnds(part);
+    if (saved == null || saved.isEmpty()) {
+      return;
+    }
+    for (String end : saved.split(",", -1)) {
+      long[] numbers = Stream.of(end.split(":", -1)).mapToLong(Long::parseLong).toArray();
+      pastOf(part).put(numbers[0], new Look(numbers[1], numbers[2]));
+    }
+  }
+
+  private NavigableMap<Long, Look> pastOf(int part) {
+    return pastEnds.computeIfAbsent(part, _ -> new ConcurrentSkipListMap<>());
   }
 
   void look() {
@@ -55,8 +92,7 @@ final class PartitionEnds {
     readable = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     shift.sawEnds(written);
     written.forEach((part, end) -> {
-      NavigableMap<Long, Look> past =
-          pastEnds.computeIfAbsent(part, _ -> new ConcurrentSkipListMap<>());
+      NavigableMap<Long, Look> past = pastOf(part);
       past.put(end, new Look(version, System.currentTimeMillis()));
       if (past.size() > PAST_ENDS_MAX) {
         past.pollFirstEntry();

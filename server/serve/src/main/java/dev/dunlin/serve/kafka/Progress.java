@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     in its topic
  * @param rewinds how often the partition had been rewound
  * @param error the last, which stays when the part has got over it
+ * @param pastEnds see {@link PartitionEnds#pastFrom}
  */
 public record Progress(
     int connector,
@@ -37,7 +38,8 @@ public record Progress(
     boolean stalled,
     @Nullable String error,
     @Nullable Long errorAtMicros,
-    @Nullable Long reportedAtMicros) {
+    @Nullable Long reportedAtMicros,
+    @Nullable String pastEnds) {
   private static final Relation.Table TABLE = ConnectorTables.PROGRESS;
 
   /** The stored position never falls, so it has the rewinds above these bits. */
@@ -59,6 +61,7 @@ public record Progress(
         null,
         null,
         false,
+        null,
         null,
         null,
         null);
@@ -95,7 +98,8 @@ public record Progress(
           last == null ? null : (Object) last.checksum(),
           last == null ? null : (Object) last.nextStampMicros(),
           each.exposure.storedTimes(),
-          each.exposure.backlogEnd());
+          each.exposure.backlogEnd(),
+          each.pastEnds);
     }
     return database.write(
         new Database.Write(Optional.empty(), TABLE, new Mutation.Put(rows.build()), false));
@@ -118,7 +122,8 @@ public record Progress(
         isStalled,
         error,
         errorAtMicros,
-        reportedAtMicros);
+        reportedAtMicros,
+        pastEnds);
   }
 
   Progress stalledBy(String cause, @Nullable Long newLag) {
@@ -134,7 +139,8 @@ public record Progress(
         true,
         cause,
         nowMicros(),
-        reportedAtMicros);
+        reportedAtMicros,
+        pastEnds);
   }
 
   Progress reportedBy(long reporter) {
@@ -150,7 +156,8 @@ public record Progress(
         stalled,
         error,
         errorAtMicros,
-        nowMicros());
+        nowMicros(),
+        pastEnds);
   }
 
   Progress unreported() {
@@ -166,7 +173,25 @@ public record Progress(
         stalled,
         error,
         errorAtMicros,
-        null);
+        null,
+        pastEnds);
+  }
+
+  Progress withPastEnds(String text) {
+    return new Progress(
+        connector,
+        part,
+        rewinds,
+        position,
+        last,
+        exposure,
+        lag,
+        node,
+        stalled,
+        error,
+        errorAtMicros,
+        reportedAtMicros,
+        text);
   }
 
   private static Progress of(List<@Nullable Object> cells) {
@@ -190,7 +215,8 @@ public record Progress(
         number(cells.get(5)) != 0,
         (String) cells.get(6),
         (Long) cells.get(7),
-        (Long) cells.get(8));
+        (Long) cells.get(8),
+        (String) cells.get(15));
   }
 
   private static long number(@Nullable Object cell) {

@@ -155,6 +155,11 @@ final class RowDecoder implements Decoder.Format {
             || (isUpsert && record.key() != null));
   }
 
+  @Override
+  public void forgetLast() {
+    value.clear();
+  }
+
   private boolean valueHasKey() {
     return table.primaryKey().stream().noneMatch(c -> value.given(c).isEmpty());
   }

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -44,13 +45,9 @@ final class Shift implements ReaderHost, SinkHost {
 
   private static final long PAUSE_MILLIS_MIN = 250;
   private static final long PAUSE_MILLIS_MAX = 5_000;
-  private static final long REPORT_MILLIS = 200;
 
   /** A few seconds' worth under load. */
   private static final long LAG_VERSIONS_USUAL_MAX = 100;
-
-  /** It puts right what a node that was left behind may have reported. */
-  static final long HEARTBEAT_MILLIS = 30_000;
 
   final Database database;
   final Connector connector;
@@ -70,10 +67,8 @@ final class Shift implements ReaderHost, SinkHost {
 
   private final ClientMemory memory;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-  private final Map<Integer, Progress> progress = new TreeMap<>();
-  private Map<Integer, Progress> reported = Map.of();
-  private Future<?> reporting = CompletableFuture.completedFuture(true);
-  private long reportedAtMillis;
+  private final Map<Integer, Progress> progress = new ConcurrentSkipListMap<>();
+  private final ProgressReports reports;
   private long pauseMillis;
   private long nextPauseMillisMin;
   private String trouble = "";
@@ -101,6 +96,11 @@ final class Shift implements ReaderHost, SinkHost {
     this.rendezvous = rendezvous;
     this.sinkBudget = sinkBudget;
     this.memory = memory;
+    reports =
+        new ProgressReports(
+            progress.values(),
+            () -> database.status().node().number(),
+            rows -> Progress.write(this.database, rows, 1));
     upstream = new UpstreamWatch(this, connector);
   }
 
@@ -154,7 +154,7 @@ final class Shift implements ReaderHost, SinkHost {
     boolean endsStall = hasStalled();
     reached(0, Position.of(version), versionsSince(version));
     if (endsStall) {
-      reporting = send();
+      var _ = reports.send();
     } else {
       report();
     }
@@ -178,7 +178,7 @@ final class Shift implements ReaderHost, SinkHost {
   @Override
   public void reportWaiting(String cause) {
     progress.replaceAll((_, row) -> row.stalledBy(cause, lagAfterFailure(row)));
-    reporting = send();
+    var _ = reports.send();
   }
 
   @Override
@@ -192,7 +192,10 @@ final class Shift implements ReaderHost, SinkHost {
 
   /** Any thread may call. The work ends at its next {@link #checkRunning}. */
   void stop() {
-    stopped.complete(true);
+    // A reader may take seconds to notice, and would then report over its successor.
+    if (stopped.complete(true) && isSource()) {
+      unlessShardless(this::sendLast);
+    }
   }
 
   @Override
@@ -210,7 +213,7 @@ final class Shift implements ReaderHost, SinkHost {
   /** A node that is closed answers nothing, so no wait may outlast the shift. */
   @Override
   public <T> T await(Future<T> future) {
-    while (!Outcomes.await(future, REPORT_MILLIS)) {
+    while (!Outcomes.await(future, ProgressReports.REPORT_MILLIS)) {
       checkRunning();
     }
     return Outcomes.of(future);
@@ -311,6 +314,15 @@ final class Shift implements ReaderHost, SinkHost {
     progress.put(part, row.at(reached, lagAt(part, reached.offset()), row.stalled()));
   }
 
+  /** See {@link PartitionEnds#pastFrom}. */
+  @Nullable String pastEnds(int part) {
+    return requireNonNull(progress.get(part)).pastEnds();
+  }
+
+  void keepPastEnds(int part, String text) {
+    progress.put(part, requireNonNull(progress.get(part)).withPastEnds(text));
+  }
+
   void sawEnds(Map<Integer, Long> newEnds) {
     ends = newEnds;
   }
@@ -335,34 +347,27 @@ final class Shift implements ReaderHost, SinkHost {
    * Saves the progress now and then, and does not wait: all that an old one costs is reading again.
    */
   void report() {
-    long sinceMillis = nowMillis() - reportedAtMillis;
-    boolean isNews = !progress.equals(reported) || reporting.state() == Future.State.FAILED;
-    if (reporting.isDone() && sinceMillis >= (isNews ? REPORT_MILLIS : HEARTBEAT_MILLIS)) {
-      reporting = send();
-    }
+    reports.sendIfDue();
   }
 
-  /** No record is read for now. Rows that have no report show as starting. */
+  /** No record is read for now. */
   void reportStarting() {
-    List<Progress> rows =
-        progress.values().stream().filter(row -> !row.stalled()).map(Progress::unreported).toList();
-    if (!rows.isEmpty() && reporting.isDone() && nowMillis() - reportedAtMillis >= REPORT_MILLIS) {
-      reported = Map.of();
-      reportedAtMillis = nowMillis();
-      reporting = Progress.write(database, rows, 1);
-    }
+    reports.sendStarting();
   }
 
   void reportNow() {
-    await(send());
+    await(reports.send());
   }
 
-  private Future<?> send() {
-    long node = database.status().node().number();
-    reported = Map.copyOf(progress);
-    reportedAtMillis = nowMillis();
-    return Progress.write(
-        database, progress.values().stream().map(row -> row.reportedBy(node)).toList(), 1);
+  /** The host calls at each of its looks. */
+  void watch() {
+    if (isSource()) {
+      unlessShardless(reports::watch);
+    }
+  }
+
+  private boolean isSource() {
+    return connector.kind() == Connector.Kind.SOURCE;
   }
 
   private void run() {
@@ -385,18 +390,26 @@ final class Shift implements ReaderHost, SinkHost {
         }
       }
     }
-    if (!progress.isEmpty()) {
-      sendLast();
+    if (!isSource()) {
+      unlessShardless(this::sendLast);
     }
   }
 
   /** Whoever is next then has less to read again. */
   private void sendLast() {
+    if (progress.isEmpty()) {
+      reports.close();
+    } else if (database.catalog().connectors().isDropped(connector.id())) {
+      reports.close();
+      var _ = Progress.write(database, List.copyOf(progress.values()), -1);
+    } else {
+      var _ = reports.sendLast();
+    }
+  }
+
+  private static void unlessShardless(Runnable report) {
     try {
-      var _ =
-          database.catalog().connectors().isDropped(connector.id())
-              ? Progress.write(database, progress.values(), -1)
-              : send();
+      report.run();
     } catch (SqlException _) {
       // The node has lost all its shards, and can save nothing.
     }

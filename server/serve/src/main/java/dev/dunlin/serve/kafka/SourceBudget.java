@@ -35,6 +35,11 @@ final class SourceBudget {
   private static final int FETCH_BYTES_MIN = 16 << 10;
   private static final int FETCH_BYTES_MAX = 4 << 20;
 
+  /** With so many sources that each has less, an answer may wait long for its turn. */
+  private static final int CROWDED_FETCH_BYTES = 128 << 10;
+
+  private static final int CROWDED_PATIENCE_MILLIS = 60_000;
+
   /** A record is held as bytes, as cells, as columns and as a message. */
   private static final int COPIES = 4;
 
@@ -45,6 +50,7 @@ final class SourceBudget {
   private static final long SILENT_WAIT_MILLIS_MAX = 30_000;
 
   private final RequestMemory.Account unpacked;
+  private final LargeAnswers largeAnswers = new LargeAnswers(FETCHED_BYTES_MAX);
   private final AtomicInteger holders = new AtomicInteger();
 
   /** The readers whose transactions have found no room. Only the first may hold on and wait. */
@@ -97,6 +103,7 @@ final class SourceBudget {
 
   /** One reader's part: the batch that it gathers, and the one that is being saved. */
   final class Account implements AutoCloseable {
+    private final LargeAnswers.Share answers = largeAnswers.new Share();
     private long gatheredBytes;
     private long sentBytes;
     private long grownInPollBytes;
@@ -117,14 +124,23 @@ final class SourceBudget {
       Map<String, Object> settings = new HashMap<>(moreSettings);
       settings.put("fetch.max.bytes", fetchBytes);
       settings.put("max.partition.fetch.bytes", fetchBytes);
-      return ClientSettings.consumer(source, settings, keys, values);
+      if (fetchBytes < CROWDED_FETCH_BYTES) {
+        settings.put("request.timeout.ms", CROWDED_PATIENCE_MILLIS);
+      }
+      answers.countOver(2 * fetchBytes);
+      return AnswerLimit.drawingOn(
+          answers, ClientSettings.consumer(source, settings, keys, values));
     }
 
     ConsumerRecords<byte[], byte[]> poll(KafkaConsumer<byte[], byte[]> consumer, Duration wait) {
       grownInPollBytes = 0;
       keysInPoll = 0;
       valuesInPoll = 0;
+      answers.beforePoll(!isStretched && readersMin == 1);
       ConsumerRecords<byte[], byte[]> records = consumer.poll(wait);
+      if (answers.afterPoll(!records.isEmpty())) {
+        AnswerLimit.dropAnswers(consumer);
+      }
       long bytes = (long) records.count() * RECORD_OVERHEAD_BYTES;
       for (ConsumerRecord<byte[], byte[]> record : records) {
         // No deserializer has seen such a record.
@@ -259,6 +275,7 @@ final class SourceBudget {
 
     @Override
     public void close() {
+      answers.close();
       crowded.remove(this);
       releaseAll();
     }

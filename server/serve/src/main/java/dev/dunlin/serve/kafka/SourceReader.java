@@ -134,6 +134,7 @@ final class SourceReader {
   }
 
   private boolean step() {
+    decoder.format.forgetLast();
     SourceBatch batch =
         new SourceBatch(
             decoder,
@@ -333,6 +334,9 @@ final class SourceReader {
     writes.settle();
     boolean isRunning = !shift.hasStalled() || hasGotOn();
     sent.forEach((part, at) -> {
+      if (order.settledVersion().isPresent()) {
+        shift.keepPastEnds(part, ends.pastFrom(part, at.offset()));
+      }
       Optional<String> obstacle =
           ends.obstacle(part, at.offset())
               .or(() -> shift.standstill.obstacle(part, at.offset()))

@@ -6,8 +6,10 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.FormerDefaults;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -43,6 +45,7 @@ final class StoredRows {
   }
 
   private final Relation.Table table;
+  private final FormerDefaults formerDefaults;
 
   /** Null for a key that is known to have no row. */
   private final Map<List<@Nullable Object>, @Nullable Object @Nullable []> rows = new HashMap<>();
@@ -56,7 +59,8 @@ final class StoredRows {
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
 
-  StoredRows(Relation.Table table) {
+  StoredRows(Relation.Table table, FormerDefaults formerDefaults) {
+    this.formerDefaults = formerDefaults;
     this.table = table;
   }
 
@@ -127,6 +131,7 @@ final class StoredRows {
     String guard = null;
     if (stored != null) {
       fill(stored, effect.needs().unsent());
+      keepFormerDefaults(stored, effect.needs().omitted());
       guard = guardOf(stored, effect.needs());
       if (!loses(stored)) {
         checkOmissions(stored, effect.needs().omitted());
@@ -204,6 +209,16 @@ final class StoredRows {
           .withContext("column " + table.fields().get(unsent.getFirst()).name());
     }
     keep(old, row, unsent);
+  }
+
+  /** A row keeps the default that it once got. A wave that is made again may find another row. */
+  private void keepFormerDefaults(@Nullable Object[] row, List<Integer> omitted) {
+    for (int c : omitted) {
+      if (formerDefaults.hasAny(c) && table.defaults().get(c) instanceof Expr.Literal present) {
+        @Nullable Object[] old = row(row);
+        row[c] = old != null && formerDefaults.mayHaveGiven(c, old[c]) ? old[c] : present.cell();
+      }
+    }
   }
 
   private void checkOmissions(@Nullable Object[] row, List<Integer> omitted) {

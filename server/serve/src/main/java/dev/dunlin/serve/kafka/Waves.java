@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.FormerDefaults;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -164,7 +165,7 @@ final class Waves {
   private Wave make(SourceRows rows) {
     SourceRows ahead = new SourceRows(source, table, stamps, (_, _) -> {});
     if (needsStoredRows) {
-      takeWithStoredRows(ahead, rows, new StoredRows(table));
+      takeWithStoredRows(ahead, rows, new StoredRows(table, new FormerDefaults(source, table)));
     } else {
       next = limit();
       events.subList(firstOfWave, next).forEach(event -> add(event, rows, null));

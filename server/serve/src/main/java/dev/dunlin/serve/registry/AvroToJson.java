@@ -45,7 +45,10 @@ final class AvroToJson {
         | UnsupportedOperationException failure) {
       throw invalid(String.valueOf(failure.getMessage()));
     }
-    return buffer.toByteArray();
+    byte[] json = buffer.toByteArray();
+    buffer = new ByteArrayOutputStream(0);
+    in = DecoderFactory.get().binaryDecoder(new byte[0], in);
+    return json;
   }
 
   static SqlException invalid(String why) {

@@ -24,6 +24,6 @@ class PartStatusTest {
   private static Progress reported(int part, boolean isStalled, long secondsAgo) {
     long at = Progress.nowMicros() - TimeUnit.SECONDS.toMicros(secondsAgo);
     return new Progress(
-        1, part, 0, 0, null, Compaction.Exposure.NONE, 7L, 1L, isStalled, null, null, at);
+        1, part, 0, 0, null, Compaction.Exposure.NONE, 7L, 1L, isStalled, null, null, at, null);
   }
 }

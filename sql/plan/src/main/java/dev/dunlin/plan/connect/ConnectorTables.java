@@ -1,6 +1,7 @@
 package dev.dunlin.plan.connect;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -23,7 +24,7 @@ public final class ConnectorTables {
   /**
    * How far each part of each connector has come. Every catalog has it by id, and none by name. The
    * position is its revision column, so a reader that was left behind cannot move it back. The last
-   * six columns count as added, since stored rows may lack them.
+   * seven columns count as added, since stored rows may lack them.
    */
   public static final Relation.Table PROGRESS =
       table(
@@ -43,12 +44,15 @@ public final class ConnectorTables {
               new Field("last_checksum", Type.BIGINT, true),
               new Field("next_stamp", Type.BIGINT, true),
               new Field("safe_until", Type.BIGINT, true),
-              new Field("backlog_end", Type.BIGINT, true))
+              new Field("backlog_end", Type.BIGINT, true),
+              new Field("past_ends", Type.TEXT, true))
           .with(
               new TableOptions(
                   OptionalInt.of(2),
                   Optional.empty(),
-                  Collections.nCopies(6, new Expr.Literal(Type.BIGINT, null)),
+                  Lists.concat(
+                      Collections.nCopies(6, new Expr.Literal(Type.BIGINT, null)),
+                      List.of(new Expr.Literal(Type.TEXT, null))),
                   List.of()))
           .withId(new RelationId(Integer.MAX_VALUE));
 
