@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the simulator, and runs seeds on all cores: testing/sim/seeds.sh FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging | --streaming | --timed | --windows] [--guests] [--trace]
+# Builds the simulator, and runs seeds on all cores: testing/sim/seeds.sh FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging | --streaming | --timed | --windows | --migrating] [--guests] [--trace]
 # JAVA_HOME must name a JDK 25.
 set -euo pipefail
 cd "$(dirname -- "${BASH_SOURCE[0]}")/../.."

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** Runs a range of seeds on all cores. */
 public final class Seeds {
   private static final String USAGE =
-      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging | --streaming | --timed | --windows] [--guests] [--trace]\nkinds: "
+      "usage: Seeds FIRST [COUNT] [--faults=KIND,...] [--expiring | --banking | --staging | --streaming | --timed | --windows | --migrating] [--guests] [--trace]\nkinds: "
           + List.of(Fault.values());
   private static final String FAULTS = "--faults=";
   private static final int LINE_CHARS_MAX = 400;
@@ -55,6 +55,8 @@ public final class Seeds {
           clients = Optional.of(Workload.Mix.STREAMING);
         } else if (argument.equals("--windows")) {
           clients = Optional.of(Workload.Mix.WINDOWS);
+        } else if (argument.equals("--migrating")) {
+          clients = Optional.of(Workload.Mix.MIGRATING);
         } else if (argument.equals("--timed")) {
           clients = Optional.of(Workload.Mix.TIMED);
         } else if (argument.startsWith(FAULTS)) {

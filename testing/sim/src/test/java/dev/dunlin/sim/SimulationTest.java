@@ -106,6 +106,17 @@ class SimulationTest {
   }
 
   @Test
+  void migrationsKeepThePromises() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.empty(), Optional.empty(), Optional.of(Workload.Mix.MIGRATING));
+    Seeds seeds = Seeds.run(0, SEEDS / 10, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsKeys("results compared", "migrations that rebuilt views");
+  }
+
+  @Test
   void windowsThatExpireKeepThePromises() {
     Simulation.Options options =
         new Simulation.Options(

@@ -4,8 +4,6 @@ import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Query;
@@ -16,12 +14,10 @@ import dev.dunlin.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
@@ -45,17 +41,13 @@ final class FraudDesk {
   private final long beganAtMicros;
   private final Deque<String> definitions = new ArrayDeque<>(List.of(TABLE));
   private final Map<TimedRule, Watcher> watchers = new EnumMap<>(TimedRule.class);
-
-  /** By position, each key's row from then on. A key alone means that it has none. */
-  private final NavigableMap<Long, Map<Integer, Row>> inputs = new TreeMap<>();
-
+  private final KeyedInputs inputs;
   private final NavigableMap<Long, Long> timeOfVersion = new TreeMap<>();
-  private final Set<Integer> keysInFlight = new HashSet<>();
-  private long sequence;
   private boolean isDefining;
 
   FraudDesk(Users users, LongSupplier clockMicros) {
     this.users = users;
+    inputs = new KeyedInputs(users, "timed");
     this.clockMicros = clockMicros;
     beganAtMicros = clockMicros.getAsLong();
     redefine();
@@ -115,7 +107,7 @@ final class FraudDesk {
       Map.Entry<Long, Long> after = timeOfVersion.ceilingEntry(version.number());
       long latest =
           Math.min(version.seenAtMicros(), after == null ? Long.MAX_VALUE : after.getValue());
-      List<Row> table = tableAt(version.number());
+      List<Row> table = inputs.tableAt(version.number());
       time = before == null ? time : Math.max(time, before.getValue());
       while (!Row.bag(rule.rows(table, time, version.held().keySet())).equals(version.held())) {
         time += SECOND;
@@ -123,7 +115,7 @@ final class FraudDesk {
             time <= latest, () -> "no time explains that " + watcher + " got " + version);
       }
       ChangeCause cause =
-          inputs.containsKey(version.number()) ? ChangeCause.WRITE : ChangeCause.TIME;
+          inputs.hasWriteIn(version.number()) ? ChangeCause.WRITE : ChangeCause.TIME;
       Invariant.CHANGES_NAME_THEIR_CAUSE.require(
           List.of(cause, ChangeCause.SNAPSHOT, ChangeCause.QUERY).containsAll(version.causes()),
           () -> watcher + " got " + version + ", which comes of " + cause);
@@ -131,12 +123,6 @@ final class FraudDesk {
         users.checker.tally("versions that time has changed");
       }
     }
-  }
-
-  private List<Row> tableAt(long version) {
-    Map<Integer, Row> rows = new TreeMap<>();
-    inputs.headMap(version, true).values().forEach(rows::putAll);
-    return rows.values().stream().filter(row -> row.values().size() > 1).toList();
   }
 
   private void redefine() {
@@ -173,7 +159,7 @@ final class FraudDesk {
   /** Some rows lie exactly on a bound. */
   private void write(Users.Visit visit) {
     int key = users.random.nextInt(KEYS);
-    if (keysInFlight.size() > 5 || !keysInFlight.add(key)) {
+    if (!inputs.tryReserve(key)) {
       return;
     }
     long near = clockMicros.getAsLong() + users.random.nextLong(-4 * SECOND, 2 * SECOND);
@@ -185,30 +171,7 @@ final class FraudDesk {
             ? "DELETE FROM timed WHERE k = " + key
             : "INSERT INTO timed VALUES (%d, %d, '%s') ON CONFLICT (k) DO UPDATE SET card = excluded.card, at = excluded.at"
                 .formatted(key, card, TextFormat.format(Type.TIMESTAMPTZ, at));
-    Statement.Write bound = (Statement.Write) visit.bind(sql);
-    send(
-        visit,
-        new Database.Write(
-            Optional.of(new WriteId("timed", ++sequence)), bound.table(), bound.mutation(), false),
-        deletes ? Row.of(key) : Row.of(key, card, at),
-        users.begin(sql));
-  }
-
-  private void send(Users.Visit visit, Database.Write write, Row row, Runnable finish) {
-    users.await(
-        visit,
-        visit.database().write(write),
-        saved -> {
-          int key = row.number(0).intValueExact();
-          users.checker.tally("writes saved");
-          inputs.computeIfAbsent(saved.positions().values()[0], _ -> new TreeMap<>()).put(key, row);
-          keysInFlight.remove(key);
-          finish.run();
-        },
-        error -> {
-          Users.requireReason(users.isPassingForWrites(error), row.toString(), error);
-          users.revisit(next -> send(next, write, row, finish));
-        });
+    inputs.send(visit, sql, deletes ? Row.of(key) : Row.of(key, card, at));
   }
 
   /** The version's time must be no more than a little before {@code reachedMicros}. */
@@ -229,7 +192,7 @@ final class FraudDesk {
               sql + " with the time " + time,
               answer.version(),
               rows,
-              () -> Optional.of(rule.rows(tableAt(answer.version()), time, rows)));
+              () -> Optional.of(rule.rows(inputs.tableAt(answer.version()), time, rows)));
           finish.run();
         },
         error -> {

@@ -37,6 +37,7 @@ public final class Workload {
   private @Nullable Bank bank;
   private @Nullable Payroll payroll;
   private @Nullable FraudDesk fraudDesk;
+  private @Nullable Workshop workshop;
 
   /** Which clients a run has. */
   public enum Mix {
@@ -56,7 +57,9 @@ public final class Workload {
     /** Only those of views that read now(), while one machine has the wrong year. */
     TIMED,
     /** Only those of windows, joins and other views over a table with a retention. */
-    WINDOWS
+    WINDOWS,
+    /** Only those of a table that is migrated all the time. */
+    MIGRATING
   }
 
   /** Starts the clients. */
@@ -72,6 +75,12 @@ public final class Workload {
       bank = new Bank(users);
       users.repeat(random.nextLong(20_000, 120_000), bank::act);
       users.repeat(100_000, bank::look);
+      return;
+    }
+    if (mix == Mix.MIGRATING) {
+      users.hasViewSpecs = false;
+      workshop = new Workshop(users);
+      users.repeat(random.nextLong(20_000, 100_000), workshop::act);
       return;
     }
     if (mix == Mix.STAGING) {
@@ -185,6 +194,10 @@ public final class Workload {
   public void audit(Invariant invariant) {
     if (bank != null) {
       bank.audit(invariant);
+      return;
+    }
+    if (workshop != null) {
+      workshop.audit(invariant);
       return;
     }
     if (payroll != null) {
