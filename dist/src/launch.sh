@@ -50,6 +50,9 @@ launch() {
       options+=("-XX:AOTCache=$cache" -XX:+AOTCompileEagerly)
     fi
   fi
+  # Ctrl-C also ends the program that feeds a pipe, and the pipe's end must not pass for the data's.
+  # The JVM would act on the signal in another thread, later. With -Xrs the kernel ends it at once.
+  if [[ ${1:-} == sql && ! -t 0 ]]; then options+=(-Xrs); fi
   # The JVM creates this file if the heap runs out: see node-jvm.options.
   local argument before=
   for argument in "$@"; do

@@ -3,7 +3,6 @@ package dev.dunlin.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.cli.shell.CopyData;
-import dev.dunlin.cli.shell.PipedInput;
 import dev.dunlin.cli.shell.Script;
 import dev.dunlin.cli.shell.Shell;
 import dev.dunlin.node.Address;
@@ -102,7 +101,7 @@ final class SqlCommand implements Callable<Integer> {
 
     if (sources.isEmpty()) {
       if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
-        return run(shell, new PipedInput(System.in), "stdin", false);
+        return run(shell, System.in, "stdin", Files.isRegularFile(Path.of("/dev/stdin")));
       }
       try (Terminal terminal = TerminalBuilder.builder().system(true).dumb(true).build()) {
         return shell.interact(terminal);
@@ -122,18 +121,17 @@ final class SqlCommand implements Callable<Integer> {
       return shell.run(
           Script.of(new ByteArrayInputStream(sql)),
           "",
-          () -> CopyData.of(new PipedInput(System.in)),
+          () -> CopyData.of(System.in),
           true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
-      boolean isFile = Files.isRegularFile(source.file);
-      return run(shell, isFile ? bytes : new PipedInput(bytes), source.file.toString(), isFile);
+      return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));
     }
   }
 
-  private static boolean run(Shell shell, InputStream bytes, String name, boolean readsAhead)
+  private static boolean run(Shell shell, InputStream bytes, String name, boolean isFile)
       throws IOException {
-    Script script = Script.of(bytes);
-    return shell.run(script, name, () -> CopyData.following(script), readsAhead);
+    Script script = isFile ? Script.of(bytes) : Script.ofPipe(bytes);
+    return shell.run(script, name, () -> CopyData.following(script), isFile);
   }
 }

@@ -1,5 +1,9 @@
 package dev.dunlin.cli;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.node.Address;
@@ -39,6 +43,64 @@ class SqlCommandTest {
   @AfterAll
   static void stop() throws IOException, InterruptedException {
     cluster.stop();
+  }
+
+  @Test
+  void aPipeMustEndEachWriteAndEachLoadWithItsMark() {
+    sql("-c", "CREATE TABLE marked (id INT); INSERT INTO marked VALUES (1)").assertSuccess();
+    piped("INSERT INTO marked VALUES (2);\nDELETE FROM marked\n").assertFailure("semicolon");
+    piped("COPY marked FROM STDIN;\n3\n").assertFailure("\\.");
+    piped("COPY marked FROM STDIN;\n4\n\\.").assertSuccess();
+    assertThat(piped("SELECT sum(id) * 111 FROM marked").assertSuccess()).contains("777");
+  }
+
+  /** A handler would run in another thread, and race with the end of the pipe. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theKernelItselfEndsALoadFromAPipeAtASignal(@TempDir Path jars) throws Exception {
+    sql("-c", "CREATE TABLE loaded (id INT)").assertSuccess();
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    manifest.getMainAttributes().putValue("Main-Class", Main.class.getName());
+    manifest.getMainAttributes().putValue("Class-Path",
+        Stream.of(System.getProperty("java.class.path").split(":", -1))
+            .map(entry -> Path.of(entry).toUri().toString())
+            .collect(Collectors.joining(" ")));
+    new JarOutputStream(Files.newOutputStream(jars.resolve("dunlin.jar")), manifest).close();
+    ProcessBuilder launcher =
+        new ProcessBuilder("bash", "-c", ". ../../dist/src/launch.sh; launch \"$0\" sql \"$@\"", "" + jars,
+            "--connect=" + node(), "-c", "INSERT INTO loaded VALUES (777); COPY loaded FROM STDIN");
+    launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process shell = launcher.start();
+    try {
+      shell.outputWriter().append("1234").flush();
+      assertThat(shell.inputReader().readLine()).isEqualTo("INSERT 0 1");
+      String status = Files.readString(Path.of("/proc/" + shell.pid() + "/status"));
+      long handled = Long.parseUnsignedLong(status.replaceAll("(?s).*SigCgt:\\s*(\\w+).*", "$1"), 16);
+      long hangUpInterruptQuitAndTerminate = 0x4007;
+      assertThat(handled & hangUpInterruptQuitAndTerminate).isZero();
+    } finally {
+      shell.destroy();
+      shell.waitFor();
+    }
+    assertThat(sql("-c", "SELECT sum(id) FROM loaded").assertSuccess()).contains("777");
+  }
+
+  @Test
+  void aViewsOwnErrorIsShownInATransaction() {
+    sql("-c", "BEGIN; CREATE MATERIALIZED VIEW wrong AS TABLE absent").assertFailure("42P01");
+  }
+
+  @Test
+  void aDescribedNameMeansWhatItDoesInAQuery() {
+    sql("-c", "CREATE SCHEMA risk; CREATE TABLE twin (own INT); CREATE TABLE risk.twin (score INT)")
+        .assertSuccess();
+    assertThat(sql("-c", "\\d twin;").assertSuccess()).contains("own").doesNotContain("score");
+    for (String text : List.of("\\d risk.\"twin\"", "SET search_path = risk;\n\\d twin")) {
+      assertThat(sql("-c", text).assertSuccess()).contains("score").doesNotContain("own");
+    }
+    assertThat(sql("-c", "\\d").assertSuccess()).contains("risk.twin");
+    sql("-c", "\\d absent").assertFailure("42P01");
   }
 
   @Test
@@ -269,6 +331,16 @@ class SqlCommandTest {
 
   private static Run sql(String option, Object value) {
     return Run.dunlin("sql", "--connect", node(), option, value);
+  }
+
+  private static Run piped(String script) {
+    InputStream usual = System.in;
+    System.setIn(new ByteArrayInputStream(script.getBytes(StandardCharsets.UTF_8)));
+    try {
+      return Run.dunlin("sql", "--connect", node());
+    } finally {
+      System.setIn(usual);
+    }
   }
 
   private static String node() {

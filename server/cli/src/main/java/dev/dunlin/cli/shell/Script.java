@@ -1,5 +1,7 @@
 package dev.dunlin.cli.shell;
 
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.SqlException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts lines of text into statements, at the semicolons outside quotes, comments and brackets. */
 public final class Script {
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[\\p{L}_][\\p{L}\\d_]*)?\\$");
+  private static final Pattern READ = Pattern.compile("(?is)(select|table|values|show|explain|subscribe)\\b.*");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** A source of lines, each with its end if it has one. */
@@ -25,6 +28,7 @@ public final class Script {
   record Statement(String text, int line) {}
 
   private final Lines lines;
+  private final boolean mayBeCut;
   private String line = "";
   private String lineEnd = "";
   private int at;
@@ -40,20 +44,34 @@ public final class Script {
   private boolean backslashEscapes;
 
   Script(Lines lines) {
+    this(lines, false);
+  }
+
+  private Script(Lines lines, boolean mayBeCut) {
     this.lines = lines;
+    this.mayBeCut = mayBeCut;
   }
 
   /** Reads UTF-8, with any line ends, and with or without a byte order mark. */
   public static Script of(InputStream bytes) {
+    return new Script(linesOf(bytes));
+  }
+
+  /** A pipe ends also if its writer dies, so that end completes neither a write nor its data. */
+  public static Script ofPipe(InputStream bytes) {
+    return new Script(linesOf(bytes), true);
+  }
+
+  private static Lines linesOf(InputStream bytes) {
     BufferedReader reader =
         new BufferedReader(new InputStreamReader(bytes, StandardCharsets.UTF_8.newDecoder()));
-    return new Script(_ -> {
+    return _ -> {
       try {
         return readLine(reader);
       } catch (CharacterCodingException e) {
         throw new IOException("the input is not UTF-8: convert it first", e);
       }
-    });
+    };
   }
 
   private static @Nullable String readLine(BufferedReader reader) throws IOException {
@@ -85,7 +103,7 @@ public final class Script {
     return line.substring(0, end);
   }
 
-  /** The next statement, or null at the end. The last one needs no semicolon. */
+  /** The next statement, or null at the end. But for a pipe, the last needs no semicolon. */
   @Nullable Statement next() throws IOException {
     while (true) {
       while (at < line.length()) {
@@ -104,6 +122,10 @@ public final class Script {
           // The server says what is wrong with it.
           append("/*");
         }
+        if (mayBeCut && !text.isEmpty() && !READ.matcher(text).matches()) {
+          throw new SqlException(SqlState.SYNTAX_ERROR,
+              "the statement of line %d was not run, since the pipe ended before its semicolon".formatted(firstLine));
+        }
         return text.isEmpty() ? null : take();
       }
       if (!text.isEmpty()) {
@@ -121,6 +143,9 @@ public final class Script {
    */
   @Nullable String nextData() throws IOException {
     String data = nextLine(true);
+    if (data == null && mayBeCut) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "the COPY was canceled, since the pipe ended before the line \\.");
+    }
     return data != null && withoutEnd(data).equals("\\.") ? null : data;
   }
 

@@ -39,8 +39,19 @@ public final class Shell implements AutoCloseable {
 
   private static final int LOGIN_TIMEOUT_SECONDS = 15;
   private static final String LIST_RELATIONS =
-      "SELECT table_name AS name, table_type AS type FROM information_schema.tables"
-          + " WHERE table_schema = 'public' ORDER BY 1";
+      """
+      SELECT CASE table_schema WHEN 'public' THEN '' ELSE table_schema || '.' END || table_name AS name,
+        table_type AS type
+      FROM information_schema.tables
+      WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1
+      """;
+  private static final String LIST_COLUMNS =
+      """
+      SELECT attname AS name, format_type(atttypid, atttypmod) AS type,
+        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS nullable
+      FROM pg_catalog.pg_attribute
+      WHERE attrelid = '%s'::regclass AND NOT attisdropped ORDER BY attnum
+      """;
   private static final String HELP =
       """
       End each statement with a semicolon. Ctrl-C cancels one, or ends a SUBSCRIBE.
@@ -87,7 +98,9 @@ public final class Shell implements AutoCloseable {
     Script.Statement next = script.next();
     while (next != null && !isQuit(next)) {
       ViewBatch views = new ViewBatch();
-      while (readsAhead && next != null && views.add(next)) {
+      // After an error a batch is sent again in parts, which a failed transaction would refuse.
+      boolean batches = readsAhead && connection.getTransactionState() == TransactionState.IDLE;
+      while (batches && next != null && views.add(next)) {
         next = script.next();
       }
       if (!views.statements().isEmpty()) {
@@ -153,7 +166,7 @@ public final class Shell implements AutoCloseable {
     boolean subscribes = SUBSCRIBE.matcher(text).matches();
     try {
       if (text.startsWith("\\")) {
-        runCommand(text);
+        runCommand(text.replaceFirst("\\s*;$", ""));
       } else if (subscribes) {
         // The driver gives a query's rows only once it has all of them.
         copyOut(COPY_PREFIX + text + "\n) TO STDOUT (HEADER)");
@@ -188,8 +201,7 @@ public final class Shell implements AutoCloseable {
       if (printer.doneCount() > 0 || !ViewBatch.mayBeOfAnyStatement(e)) {
         ViewBatch undone = views.first(printer.doneCount());
         if (!undone.statements().isEmpty()
-            && undone.statements().size() < views.statements().size()
-            && connection.getTransactionState() == TransactionState.IDLE) {
+            && undone.statements().size() < views.statements().size()) {
           var _ = create(undone, file, data);
         }
         errors.println(views.describe(e, file, printer.doneCount()));
@@ -214,13 +226,7 @@ public final class Shell implements AutoCloseable {
       query(LIST_RELATIONS);
     } else if (command.startsWith("\\d ")) {
       String name = command.substring("\\d ".length()).strip();
-      String stored =
-          name.startsWith("\"") ? name.replace("\"", "") : name.toLowerCase(Locale.ROOT);
-      query(
-          "SELECT column_name AS name, data_type AS type, is_nullable AS nullable"
-              + " FROM information_schema.columns WHERE table_name = '"
-              + connection.escapeLiteral(stored)
-              + "' ORDER BY ordinal_position");
+      query(LIST_COLUMNS.formatted(connection.escapeLiteral(name)));
     } else {
       throw new SQLException(command + " is not supported: \\? lists what is", "0A000");
     }
