@@ -63,6 +63,7 @@ final class Connection {
   private volatile @Nullable SqlException failure;
   private volatile long failedAtNanos;
   private volatile long heardAtNanos = System.nanoTime();
+  private volatile long readyAtNanos = heardAtNanos;
 
   private Connection(
       InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
@@ -90,6 +91,10 @@ final class Connection {
   /** Whether the node has been silent for half as long as it may. */
   boolean isLate() {
     return System.nanoTime() - heardAtNanos > silenceMax.toNanos() / 2;
+  }
+
+  boolean wasReadyAfter(long nanos) {
+    return readyAtNanos - nanos > 0;
   }
 
   boolean hasCalls() {
@@ -201,6 +206,9 @@ final class Connection {
         }
         heardAtNanos = System.nanoTime();
         if (response instanceof Response.Pong pong) {
+          if (pong.ready()) {
+            readyAtNanos = heardAtNanos;
+          }
           watcher.heard(this, pong);
         }
         boolean moreFollow =

@@ -21,7 +21,7 @@ final class Retries {
 
   private final Nodes nodes;
   private final Duration patience;
-  private final long deadlineNanos;
+  private long deadlineNanos;
   private int turn;
   private long pauseNanos = FIRST_PAUSE_NANOS;
 
@@ -74,6 +74,10 @@ final class Retries {
   /** The same again, with a new deadline. */
   Retries renewed() {
     return new Retries(nodes, patience, turn);
+  }
+
+  void extendBy(long nanos) {
+    deadlineNanos += nanos;
   }
 
   long nanosLeft() {

@@ -29,7 +29,7 @@ public final class Subscriber implements AutoCloseable {
   private record Waiting(Changes changes, long bytes) {}
 
   /** One attempt: a subscription on one node. */
-  private record Stream(Connection connection, long call) {}
+  private record Stream(Connection connection, long call, long openedAtNanos) {}
 
   private final Nodes nodes;
   private final RelationInfo relation;
@@ -101,7 +101,7 @@ public final class Subscriber implements AutoCloseable {
     }
     try {
       Connection connection = attempts().nextConnection();
-      Stream opened = new Stream(connection, connection.newCall());
+      Stream opened = new Stream(connection, connection.newCall(), System.nanoTime());
       stream = opened;
       uncreditedBytes = 0;
       connection.send(opened.call(), new Request.AskCauses());
@@ -120,7 +120,7 @@ public final class Subscriber implements AutoCloseable {
       case Response.Changed changed -> accept(withFirstColumns(changed.changes()), bytes);
       case Response.Progress progress ->
           accept(Changes.progress(progress.version(), progress.queryVersion(), noRows), bytes);
-      case Response.Failed failed -> resume(failed.error());
+      case Response.Failed failed -> resume(from, failed.error());
       default -> throw new MalformedException("a subscription got the answer to something else");
     }
   }
@@ -198,10 +198,14 @@ public final class Subscriber implements AutoCloseable {
     return first.changes();
   }
 
-  private void resume(SqlException error) {
+  private void resume(Stream ended, SqlException error) {
     stream = null;
     dropParts();
     Retries attempts = attempts();
+    // A ready node may hold back the first version for long, as while a large write moves.
+    if (ended.connection().wasReadyAfter(ended.openedAtNanos())) {
+      attempts.extendBy(System.nanoTime() - ended.openedAtNanos());
+    }
     Thread.startVirtualThread(() -> {
       if (attempts.pauseAfter(error)) {
         open();

@@ -60,6 +60,19 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aSubscriberSpendsNoneOfItsDeadlineWhileAReadyNodeHoldsIt() throws Exception {
+    nodes.forEach(node -> node.pong = READY);
+    connect(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)));
+    Subscriber subscriber = client.subscribe("t");
+    Call first = calls.take();
+    assertThat(subscriber.poll(Duration.ofMillis(2500))).isEmpty();
+    first.socket().close();
+    assertThat(subscriber.poll(Duration.ofMillis(300))).isEmpty();
+    calls.take().answer(changes(4, true, 1));
+    assertThat(subscriber.next().version()).isEqualTo(4);
+  }
+
+  @Test
   void aClientThatPrefersItsFirstNodeLeavesItOnlyWhileItIsNotReady() throws Exception {
     nodes.forEach(node -> node.pong = READY);
     connect(ClientOptions.DEFAULT.withPrefersFirst(true).withSilenceMax(Duration.ofSeconds(6)));
