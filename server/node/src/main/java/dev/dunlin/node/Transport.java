@@ -1,5 +1,8 @@
 package dev.dunlin.node;
 
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.channel.ChannelException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
@@ -38,6 +41,9 @@ final class Transport {
   private static final RawUnixChannelOption TCP_CONGESTION =
       new RawUnixChannelOption(
           "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
+
+  private static final IntegerUnixChannelOption TCP_RTO_MAX_MS =
+      new IntegerUnixChannelOption("TCP_RTO_MAX_MS", /* level= */ 6, /* optname= */ 44);
 
   private static final int KEEPALIVE_IDLE_SECONDS = 10;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 5;
@@ -97,6 +103,25 @@ final class Transport {
             ? EpollChannelOption.TCP_KEEPCNT
             : NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPCOUNT),
         KEEPALIVE_PROBES);
+    if (channel instanceof EpollSocketChannel socket) {
+      limitProbeInterval(config);
+      SilenceCheck.start(socket,
+          TimeUnit.SECONDS.toMillis(KEEPALIVE_IDLE_SECONDS + KEEPALIVE_PROBES * KEEPALIVE_INTERVAL_SECONDS),
+          () -> peerOf(socket.tcpInfo()));
+    }
+  }
+
+  private static SilenceCheck.Peer peerOf(EpollTcpInfo tcp) {
+    return new SilenceCheck.Peer(Math.min(tcp.lastAckRecv(), tcp.lastDataRecv()), tcp.retransmits() > 0 || tcp.probes() > 0);
+  }
+
+  /** The probes of a peer that reads nothing otherwise come up to two minutes apart. */
+  private static void limitProbeInterval(ChannelConfig config) {
+    try {
+      config.setOption(TCP_RTO_MAX_MS, KEEPALIVE_INTERVAL_SECONDS * 1000);
+    } catch (ChannelException _) {
+      // Linux has the option from 6.15 on.
+    }
   }
 
   static String congestionControl(Channel channel) {
