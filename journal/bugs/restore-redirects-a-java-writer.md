@@ -15,3 +15,15 @@
 **Cost.** Up to 10 bytes a write, and one more component in `RelationInfo`. Clients of earlier releases send no stamp, and stay unguarded.
 
 **Chosen against.** Skipping numbers at each cold start, which would guard those too. A cluster cannot know how many a lost history has used, and they have only 31 bits.
+
+## Clients with no stamp
+
+**Found by** an independent tester (a model) of the admitted gaps, with the client of `89464723`.
+
+**Fix.** Such a client sends back whatever id it was told. It is now told an alias: a 31-bit hash of the cluster, the table's number and its first version. A plain number with no stamp, which only an earlier release can have told it, is taken only for a table from before versions first skipped.
+
+**Chosen against.** Refusing all such writes once a cluster has gone back. A cluster cannot tell that from a cold start, so every upgrade would have shut those clients out. Hashing the columns too would give one table two ids, and the old client orders its writes by id. So a column that was added in a lost history is still unguarded for it.
+
+**Test.** `RestoredClientTest`, whose write with no stamp was saved without the fix.
+
+**Cost.** An old client that stays up across the upgrade gets `42P01` for a table that was created after a cold start of `8a6c6b5f` or `5074c773`, until it calls `table` again. A node hashes every table when such a connection turns to another one.

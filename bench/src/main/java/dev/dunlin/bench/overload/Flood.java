@@ -2,6 +2,7 @@ package dev.dunlin.bench.overload;
 
 import dev.dunlin.client.Handshake;
 import dev.dunlin.client.Login;
+import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -9,7 +10,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -47,12 +47,12 @@ final class Flood {
   /** How a write ended. {@code version} is 0 if it was refused. */
   record Answer(long sentNanos, long answeredNanos, long version) {}
 
-  private final RelationId table;
+  private final RelationInfo table;
   private final String producer = UUID.randomUUID().toString();
   private final SplittableRandom random = new SplittableRandom();
   private final Map<Long, Long> sentNanosByCall = new ConcurrentHashMap<>();
 
-  Flood(RelationId table) {
+  Flood(RelationInfo table) {
     this.table = table;
   }
 
@@ -95,7 +95,8 @@ final class Flood {
                 new LongColumn(random.longs(WRITE_ROWS, 0, AMOUNT_MAX).toArray())),
             WRITE_ROWS),
         rows);
-    return new Request.Write(new WriteId(producer, call), table, new Bytes(rows.toBytes()));
+    return new Request.Write(
+        new WriteId(producer, call), table.id(), new Bytes(rows.toBytes()), table.stamp(), false);
   }
 
   private List<Answer> readAll(InputStream in) {

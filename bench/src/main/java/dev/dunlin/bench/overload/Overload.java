@@ -8,9 +8,9 @@ import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.client.DunlinClient;
 import dev.dunlin.client.NodeInfo;
+import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.Subscriber;
 import dev.dunlin.core.Changes;
-import dev.dunlin.core.RelationId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -61,7 +61,7 @@ public final class Overload {
     try (Connection sql = Jdbc.connect(nodes.getFirst());
         DunlinClient client = DunlinClient.connect(nodes)) {
       define(sql);
-      RelationId table = client.describe("dunlin_overload").id();
+      RelationInfo table = client.describe("dunlin_overload");
       Thread follower = Thread.ofPlatform().daemon().start(() -> follow(client));
       Thread sampler = Thread.ofPlatform().daemon().start(this::sampleHeaps);
       try {
@@ -106,7 +106,7 @@ public final class Overload {
                 BY_COUNTRY));
   }
 
-  private long search(RelationId table) throws InterruptedException {
+  private long search(RelationInfo table) throws InterruptedException {
     long held = 0;
     long failed = Long.MAX_VALUE;
     for (long rate = FIRST_RATE; (double) failed > PRECISION * (double) held + Flood.WRITE_ROWS; ) {
@@ -131,7 +131,7 @@ public final class Overload {
     return held;
   }
 
-  private boolean overload(RelationId table, long sustained, Duration length)
+  private boolean overload(RelationInfo table, long sustained, Duration length)
       throws InterruptedException {
     out.accept("offering %d times %,d rows/s".formatted(FACTOR, sustained));
     long startNanos = System.nanoTime();
@@ -165,7 +165,7 @@ public final class Overload {
   }
 
   /** Returns once all that was saved has shown. */
-  private List<Flood.Answer> flood(RelationId table, long rate, Duration length)
+  private List<Flood.Answer> flood(RelationInfo table, long rate, Duration length)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     List<Flood.Answer> answers =

@@ -119,10 +119,7 @@ final class SqlCommand implements Callable<Integer> {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
       return shell.run(
-          Script.of(new ByteArrayInputStream(sql)),
-          "",
-          () -> CopyData.of(System.in),
-          true);
+          Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in), true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
       return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));

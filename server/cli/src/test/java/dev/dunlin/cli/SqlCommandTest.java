@@ -1,9 +1,5 @@
 package dev.dunlin.cli;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.node.Address;
@@ -22,12 +18,16 @@ import java.util.List;
 import java.util.TimeZone;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
@@ -62,21 +62,31 @@ class SqlCommandTest {
     Manifest manifest = new Manifest();
     manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
     manifest.getMainAttributes().putValue("Main-Class", Main.class.getName());
-    manifest.getMainAttributes().putValue("Class-Path",
-        Stream.of(System.getProperty("java.class.path").split(":", -1))
-            .map(entry -> Path.of(entry).toUri().toString())
-            .collect(Collectors.joining(" ")));
+    manifest
+        .getMainAttributes()
+        .putValue(
+            "Class-Path",
+            Stream.of(System.getProperty("java.class.path").split(":", -1))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
     new JarOutputStream(Files.newOutputStream(jars.resolve("dunlin.jar")), manifest).close();
     ProcessBuilder launcher =
-        new ProcessBuilder("bash", "-c", ". ../../dist/src/launch.sh; launch \"$0\" sql \"$@\"", "" + jars,
-            "--connect=" + node(), "-c", "INSERT INTO loaded VALUES (777); COPY loaded FROM STDIN");
+        new ProcessBuilder(
+            "bash",
+            "-c",
+            ". ../../dist/src/launch.sh; launch \"$0\" sql \"$@\"",
+            "" + jars,
+            "--connect=" + node(),
+            "-c",
+            "INSERT INTO loaded VALUES (777); COPY loaded FROM STDIN");
     launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
     Process shell = launcher.start();
     try {
       shell.outputWriter().append("1234").flush();
       assertThat(shell.inputReader().readLine()).isEqualTo("INSERT 0 1");
       String status = Files.readString(Path.of("/proc/" + shell.pid() + "/status"));
-      long handled = Long.parseUnsignedLong(status.replaceAll("(?s).*SigCgt:\\s*(\\w+).*", "$1"), 16);
+      long handled =
+          Long.parseUnsignedLong(status.replaceAll("(?s).*SigCgt:\\s*(\\w+).*", "$1"), 16);
       long hangUpInterruptQuitAndTerminate = 0x4007;
       assertThat(handled & hangUpInterruptQuitAndTerminate).isZero();
     } finally {

@@ -1,12 +1,10 @@
 package dev.dunlin.node;
 
-import io.netty.channel.unix.IntegerUnixChannelOption;
-import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.channel.ChannelException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -17,10 +15,12 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -105,14 +105,17 @@ final class Transport {
         KEEPALIVE_PROBES);
     if (channel instanceof EpollSocketChannel socket) {
       limitProbeInterval(config);
-      SilenceCheck.start(socket,
-          TimeUnit.SECONDS.toMillis(KEEPALIVE_IDLE_SECONDS + KEEPALIVE_PROBES * KEEPALIVE_INTERVAL_SECONDS),
+      SilenceCheck.start(
+          socket,
+          TimeUnit.SECONDS.toMillis(
+              KEEPALIVE_IDLE_SECONDS + KEEPALIVE_PROBES * KEEPALIVE_INTERVAL_SECONDS),
           () -> peerOf(socket.tcpInfo()));
     }
   }
 
   private static SilenceCheck.Peer peerOf(EpollTcpInfo tcp) {
-    return new SilenceCheck.Peer(Math.min(tcp.lastAckRecv(), tcp.lastDataRecv()), tcp.retransmits() > 0 || tcp.probes() > 0);
+    return new SilenceCheck.Peer(
+        Math.min(tcp.lastAckRecv(), tcp.lastDataRecv()), tcp.retransmits() > 0 || tcp.probes() > 0);
   }
 
   /** The probes of a peer that reads nothing otherwise come up to two minutes apart. */

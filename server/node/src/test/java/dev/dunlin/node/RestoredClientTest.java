@@ -4,9 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.Handshake;
 import dev.dunlin.client.TableWriter;
+import dev.dunlin.client.protocol.Frames;
+import dev.dunlin.client.protocol.Request;
+import dev.dunlin.client.protocol.Response;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchCodec;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WriteId;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +27,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +57,8 @@ class RestoredClientTest {
       TableWriter wider = client.table("older");
       TableWriter payments = client.table("payments");
       RelationId lostId = client.describe("payments").id();
+      RelationId oldClientsOlder = describeAsOldClient(cluster, "older");
+      RelationId oldClientsPayments = describeAsOldClient(cluster, "payments");
 
       cluster.stopAll();
       Files.move(live, directory.resolve("lost"));
@@ -54,6 +71,22 @@ class RestoredClientTest {
       assertThatThrownBy(() -> payments.upsert(1).join()).hasMessageContaining("dropped");
       run(cluster, "ALTER TABLE older ADD COLUMN fee INT");
       assertThatThrownBy(() -> wider.upsert(1, 100).join()).hasMessageContaining("dropped");
+      assertThat(writeAsOldClient(cluster, oldClientsPayments, 10))
+          .isInstanceOf(Response.Failed.class);
+      assertThat(writeAsOldClient(cluster, lostId, 20)).isInstanceOf(Response.Failed.class);
+      assertThat(writeAsOldClient(cluster, oldClientsOlder, 30))
+          .isInstanceOf(Response.Written.class);
+      assertThat(writeAsOldClient(cluster, client.describe("older").id(), 40))
+          .isInstanceOf(Response.Written.class);
+      RelationId refunds = describeAsOldClient(cluster, "refunds");
+      assertThat(writeAsOldClient(cluster, refunds, 0)).isInstanceOf(Response.Written.class);
+      Response.Changed snapshot =
+          (Response.Changed)
+              ask(
+                  cluster,
+                  new Request.Subscribe(refunds, true, client.table("refunds").upsert(0).join()));
+      assertThat(ask(cluster, new Request.Subscribe(refunds, false, snapshot.changes().version())))
+          .isInstanceOf(Response.Progress.class);
       older.upsert(2).join();
       client.table("older").upsert(2, 5).join();
       client.table("refunds").upsert(3).join();
@@ -63,6 +96,30 @@ class RestoredClientTest {
         assertThat(total.next()).isTrue();
         assertThat(total.getInt(1)).isEqualTo(3);
       }
+    }
+  }
+
+  private static RelationId describeAsOldClient(TestCluster cluster, String name)
+      throws IOException {
+    return ((Response.Described) ask(cluster, new Request.Describe(name))).relation().id();
+  }
+
+  private static Response writeAsOldClient(TestCluster cluster, RelationId table, long id)
+      throws IOException {
+    WireWriter rows = new WireWriter();
+    BatchCodec.write(Batch.inserts(List.of(new LongColumn(new long[] {id})), 1), rows);
+    return ask(
+        cluster, new Request.Write(new WriteId("old" + id, 1), table, new Bytes(rows.toBytes())));
+  }
+
+  private static Response ask(TestCluster cluster, Request request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+      Handshake.Streams streams = Handshake.open(socket, Optional.empty());
+      Frames.write(request.encode(1), streams.output());
+      streams.output().flush();
+      WireReader answer = new WireReader(Frames.read(streams.input(), Frames.RESPONSE_BYTES_MAX));
+      answer.readLong();
+      return Response.decode(answer);
     }
   }
 

@@ -14,12 +14,14 @@ class SilenceCheckTest {
 
   @Test
   void aPeerThatStopsAcknowledgingIsClosedAtTheLimit() {
-    assertThat(closedAt(now -> new SilenceCheck.Peer(Math.max(0, now - 7000), now > 7000))).isEqualTo(37_000);
+    assertThat(closedAt(now -> new SilenceCheck.Peer(Math.max(0, now - 7000), now > 7000)))
+        .isEqualTo(37_000);
   }
 
   @Test
   void aPeerThatReadsNothingButAnswersRareProbesStays() {
-    assertThat(closedAt(now -> new SilenceCheck.Peer((now - 1) % 120_000, now % 120_000 == 0))).isEqualTo(NEVER);
+    assertThat(closedAt(now -> new SilenceCheck.Peer((now - 1) % 120_000, now % 120_000 == 0)))
+        .isEqualTo(NEVER);
   }
 
   private long closedAt(LongFunction<SilenceCheck.Peer> peer) {

@@ -1,7 +1,7 @@
 package dev.dunlin.cli.shell;
 
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** Cuts lines of text into statements, at the semicolons outside quotes, comments and brackets. */
 public final class Script {
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[\\p{L}_][\\p{L}\\d_]*)?\\$");
-  private static final Pattern READ = Pattern.compile("(?is)(select|table|values|show|explain|subscribe)\\b.*");
+  private static final Pattern READ =
+      Pattern.compile("(?is)(select|table|values|show|explain|subscribe)\\b.*");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** A source of lines, each with its end if it has one. */
@@ -123,8 +124,10 @@ public final class Script {
           append("/*");
         }
         if (mayBeCut && !text.isEmpty() && !READ.matcher(text).matches()) {
-          throw new SqlException(SqlState.SYNTAX_ERROR,
-              "the statement of line %d was not run, since the pipe ended before its semicolon".formatted(firstLine));
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "the statement of line %d was not run, since the pipe ended before its semicolon"
+                  .formatted(firstLine));
         }
         return text.isEmpty() ? null : take();
       }
@@ -144,7 +147,8 @@ public final class Script {
   @Nullable String nextData() throws IOException {
     String data = nextLine(true);
     if (data == null && mayBeCut) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "the COPY was canceled, since the pipe ended before the line \\.");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "the COPY was canceled, since the pipe ended before the line \\.");
     }
     return data != null && withoutEnd(data).equals("\\.") ? null : data;
   }

@@ -11,7 +11,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.util.List;
-import java.util.Locale;
 import java.util.Properties;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;

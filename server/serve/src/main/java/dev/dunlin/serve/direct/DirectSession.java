@@ -522,7 +522,9 @@ public final class DirectSession {
         shown instanceof Relation.Table table ? table.options() : TableOptions.NONE;
     return new Response.Described(
         new RelationInfo(
-            relation.origin(),
+            relation instanceof Relation.Table && !request.asksStamp()
+                ? TableAliases.of(relation, database.status().roster().cluster(), catalog)
+                : relation.origin(),
             relation.name(),
             relation instanceof Relation.Table,
             shown.fields(),
@@ -539,24 +541,37 @@ public final class DirectSession {
   /** A relation, with its columns as they were when the client described it. */
   private record Described(Relation relation, List<Field> columns) {}
 
-  private static Relation stored(RelationId origin, Catalog catalog) {
-    Relation relation = catalog.findByOrigin(origin).orElseThrow(() -> catalog.whyEnded(origin));
+  private Relation stored(RelationId id, Catalog catalog) {
+    Relation relation =
+        TableAliases.isAlias(id)
+            ? TableAliases.find(id, database.status().roster().cluster(), catalog)
+                .orElseThrow(DirectSession::outdated)
+            : catalog.findByOrigin(id).orElseThrow(() -> catalog.whyEnded(id));
     Violations.checkStored(relation);
     return relation;
   }
 
-  private static Described find(RelationId origin, long stamp, Catalog catalog) {
-    Relation relation = stored(origin, catalog);
-    List<Field> columns =
-        RelationStamps.columnsOf(relation, stamp, catalog)
-            .orElseThrow(() ->
-                Violations.dropped()
-                    .withDetail(
-                        "The cluster has gone back to before it was created or altered, or it has been altered too often since. Describe it again."));
-    return new Described(relation, columns);
+  private Described find(RelationId id, long stamp, Catalog catalog) {
+    Relation relation = stored(id, catalog);
+    // An earlier release told this client the plain number.
+    if (stamp == 0
+        && !TableAliases.isAlias(id)
+        && relation instanceof Relation.Table
+        && RelationStamps.mayReuseNumber(relation, catalog)) {
+      throw outdated();
+    }
+    return new Described(
+        relation,
+        RelationStamps.columnsOf(relation, stamp, catalog).orElseThrow(DirectSession::outdated));
   }
 
-  private static Relation findToFollow(Request.Subscribe request, Catalog catalog) {
+  private static SqlException outdated() {
+    return Violations.dropped()
+        .withDetail(
+            "The cluster has gone back to before it was created or altered, or it has been altered too often since. Describe it again.");
+  }
+
+  private Relation findToFollow(Request.Subscribe request, Catalog catalog) {
     if (request.isReconnection()) {
       return stored(request.relation(), catalog);
     }

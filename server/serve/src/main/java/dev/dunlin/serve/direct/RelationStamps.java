@@ -25,6 +25,17 @@ final class RelationStamps {
     return all(relation, catalog.migrations().shapesOf(relation).getLast(), catalog).getLast();
   }
 
+  static long firstVersion(Relation relation, Catalog catalog) {
+    return catalog.numbering().versionOf(oldest(relation, catalog).firstVersion());
+  }
+
+  /**
+   * Whether it is from after versions first skipped, so that a lost table may have had its number.
+   */
+  static boolean mayReuseNumber(Relation relation, Catalog catalog) {
+    return firstVersion(relation, catalog) != oldest(relation, catalog).firstVersion();
+  }
+
   /** The columns that the client with this stamp knows. Empty if it means another relation. */
   static Optional<List<Field>> columnsOf(Relation relation, long stamp, Catalog catalog) {
     if (stamp == 0) {
@@ -43,7 +54,7 @@ final class RelationStamps {
 
   /** One for each number of added columns that it may have had in this shape, fewest first. */
   private static List<Long> all(Relation relation, Migrations.Shape shape, Catalog catalog) {
-    long version = catalog.numbering().versionOf(oldest(relation, catalog).firstVersion());
+    long version = firstVersion(relation, catalog);
     if (!(relation instanceof Relation.Table table)) {
       return List.of(version);
     }
