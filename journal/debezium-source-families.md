@@ -28,5 +28,5 @@ Now a reader that is behind drops the rest of a half-saved batch and reads on fr
 ## Left
 
 - Transactions that share no partition are each whole, but may show in another order than the database's.
-- Only PostgreSQL's events say which of two transactions is the later. With another database, a new source waits for the other topics to be drained.
-- A connector that starts within a transaction may count its events anew, so an `END` with too low a count is believed only once the partitions have been drained 1 s after it.
+- Only PostgreSQL's events say which of two transactions is the later. With another database, a new source waits for the other topics to be drained, and repeats that begin within a transaction should stall it until parts are accepted. No other database was tried.
+- A connector that starts within a transaction kept its counts in a run with Debezium 3.7.1. In case another counts anew, an `END` with too low a count is believed only once the partitions have been drained 1 s after it.

@@ -226,6 +226,49 @@ class UpstreamChecksTest {
     awaitRunning(name);
   }
 
+  @ParameterizedTest
+  @CsvSource({"bits, TEXT", "body, JSONB", "weight, DOUBLE PRECISION", "opens, TIME"})
+  void aColumnThatWouldGetAnotherValueIsRefused(String column, String type) throws Exception {
+    rig.sql("CREATE TABLE typed_%1$s (id INT PRIMARY KEY, %1$s %2$s)".formatted(column, type));
+    String create =
+        "CREATE SOURCE typed_%1$s INTO typed_%1$s WITH (%2$s)"
+            .formatted(column, options("shop", PREFIX + ".public.up_typed"));
+    assertThatThrownBy(() -> rig.sql(create)).hasMessageContainingAll(column, "other values");
+  }
+
+  @Test
+  void aRowGoesThoughItsTransactionRewroteItWithNoEvent() throws Exception {
+    follow("recoded", "(id INT PRIMARY KEY, code TEXT)");
+    upstream(
+        """
+        BEGIN; INSERT INTO up_recoded VALUES (1, 'a'), (2, '2');
+        ALTER TABLE up_recoded ALTER code TYPE text USING upper(code);
+        DELETE FROM up_recoded WHERE id = 1; COMMIT\
+        """);
+    awaitEqual("recoded");
+  }
+
+  @Test
+  void aValueThatEarlierSettingsChangedShows() throws Exception {
+    Rig.await(() -> rig.end(PREFIX + ".public.up_defaulted"), 1500L);
+    rig.send(
+        PREFIX + ".public.up_defaulted", 0, "{'id':1400}", "{'op':'u','after':{'id':1400,'n':30}}");
+    follow("defaulted", PLAIN);
+    awaitStall("defaulted", "key (1400) has another value");
+  }
+
+  @Test
+  void soDoesARowOfAPartitionThatNoCheckSaw() throws Exception {
+    follow("brief", PLAIN);
+    rig.sql("ALTER SOURCE up_brief SET (accept_table = 'true')");
+    upstream(
+        """
+        BEGIN; CREATE TABLE brief_1 PARTITION OF up_brief FOR VALUES IN (2000);
+        INSERT INTO up_brief VALUES (2000); DROP TABLE brief_1; COMMIT\
+        """);
+    awaitStall("brief", "key (2000) is not in the database");
+  }
+
   @Test
   void aSourceThatWouldTearTransactionsIsRefusedOrStallsUntilThatIsAccepted() throws Exception {
     rig.sql("CREATE TABLE up_torn " + PLAIN);

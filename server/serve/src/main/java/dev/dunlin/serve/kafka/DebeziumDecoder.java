@@ -324,14 +324,23 @@ final class DebeziumDecoder implements Decoder.Format {
     boolean hasSchema = valueEnvelope.hadSchema();
     IntPredicate isSent =
         c -> hasSchema && (keys.hasWholeRows() || !isFiller(event.before, c, valueEnvelope));
-    if (record.key() != null && keys.isTwin(record.key(), event.before, spelling, isSent)) {
+    if (record.key() != null
+        && keys.isTwin(record.key(), event.before, spelling, isSent)
+        && mayHaveTwins(record)) {
       throw DeferredKeys.twinStays();
     }
     Map<Integer, Object> cells =
-        hasSchema && !isCreated && changesKey && keys.isIncomplete()
+        hasSchema && !isCreated && changesKey && keys.isIncomplete() && mayHaveTwins(record)
             ? tellingCells(spelling)
             : Map.of();
     return cells.isEmpty() ? null : new Expected(cells, false);
+  }
+
+  /** Under a plain key, an old row that differs was only changed with no event. */
+  private boolean mayHaveTwins(ConsumerRecord<byte[], byte[]> record) {
+    return TransactionMark.of(valueEnvelope, record.value())
+        .filter(mark -> doubts.hadPlainKey(mark.commitMillis()))
+        .isEmpty();
   }
 
   /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */

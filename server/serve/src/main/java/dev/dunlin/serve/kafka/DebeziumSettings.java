@@ -90,6 +90,16 @@ final class DebeziumSettings {
         .isPresent();
   }
 
+  Optional<String> slot() {
+    return known("slot.name", "debezium");
+  }
+
+  boolean lacksSchemas() {
+    return known("value.converter.schemas.enable", "")
+        .filter("false"::equalsIgnoreCase)
+        .isPresent();
+  }
+
   Optional<String> publication() {
     return known("publication.name", "dbz_publication");
   }
@@ -150,7 +160,7 @@ final class DebeziumSettings {
 
   /** Whether a timestamp is a bare number, whose unit goes by its column's precision. */
   boolean hidesTimeUnits() {
-    return known("value.converter.schemas.enable", "").filter("false"::equalsIgnoreCase).isPresent()
+    return lacksSchemas()
         && known("time.precision.mode", "adaptive")
             .filter(mode -> matches("adaptive.*", mode))
             .isPresent();

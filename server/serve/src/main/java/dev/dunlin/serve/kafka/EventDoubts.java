@@ -216,6 +216,14 @@ final class EventDoubts {
                 GIVE_DATABASE));
   }
 
+  /** Whether the checks would have told of a deferrable key at the time of this commit. */
+  boolean hadPlainKey(long commitMillis) {
+    return asksDatabase
+        && !unchecked.has(Check.KEY)
+        && source.option(Option.PAST_FAULT).isEmpty()
+        && commitMillis >= SourceFamily.joinedMillisOf(source);
+  }
+
   /** For a row that gets another key, and has a placeholder. */
   Optional<SqlException> ofMovedValue() {
     return stall(

@@ -53,13 +53,15 @@ final class KeyLookup implements StoredRows.Lookup {
         .isEmpty();
   }
 
+  static Expr anyOf(List<Expr> choices) {
+    return choices.size() == 1 ? choices.getFirst() : new Expr.Call(Ops.OR, choices, Type.BOOLEAN);
+  }
+
   private Batch read(List<List<@Nullable Object>> keys) {
     if (keys.isEmpty()) {
       return Batch.empty(table.types());
     }
-    List<Expr> choices = keys.stream().map(this::hasKey).toList();
-    Expr any =
-        choices.size() == 1 ? choices.getFirst() : new Expr.Call(Ops.OR, choices, Type.BOOLEAN);
+    Expr any = anyOf(keys.stream().map(this::hasKey).toList());
     return reads.lookUp(
         new Query(new Rel.Filter(table.scan(), any), table.fields(), List.of(), 0, Long.MAX_VALUE),
         rowsOf(keys));

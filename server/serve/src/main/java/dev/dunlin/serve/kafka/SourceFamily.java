@@ -34,7 +34,7 @@ record SourceFamily(List<Member> members) {
           IntStream.range(0, source.partitions())
               .mapToObj(number -> new Partition(source.id(), number))
               .toList(),
-          source.option(Option.JOINED_MILLIS).map(Long::parseLong).orElse(0L));
+          joinedMillisOf(source));
     }
   }
 
@@ -49,6 +49,11 @@ record SourceFamily(List<Member> members) {
             .filter(other -> admits(other) && prefixOf(other).equals(prefix))
             .map(Member::of)
             .toList());
+  }
+
+  /** When a source was created, or last told where to begin. It is 0 if that is not known. */
+  static long joinedMillisOf(Connector source) {
+    return source.option(Option.JOINED_MILLIS).map(Long::parseLong).orElse(0L);
   }
 
   static boolean admits(Connector source) {

@@ -51,6 +51,11 @@ final class Unchecked {
     return names.contains(check) || names.contains(ALL);
   }
 
+  /** Whether it waives no other check. */
+  boolean hasAtMost(Check check) {
+    return names.stream().allMatch(check.word()::equals);
+  }
+
   List<Finding> without(List<Finding> findings) {
     return findings.stream().filter(finding -> !has(finding.check())).toList();
   }

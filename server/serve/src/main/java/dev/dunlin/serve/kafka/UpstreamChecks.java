@@ -124,6 +124,8 @@ final class UpstreamChecks {
               "",
               Option.EARLIER_CHANGES,
               "",
+              Option.COMPARISON_DUE,
+              "",
               Option.TABLE_BASELINE,
               ""));
     }
@@ -137,23 +139,27 @@ final class UpstreamChecks {
    * The options for a source that has no baseline, with what may have happened before. It blocks.
    */
   Map<Option, String> firstBaseline(UpstreamTable table, Relation.Table local) {
-    List<Finding> earlier =
-        source.option(Option.ACCEPT_TABLE).isPresent() ? List.of() : earlierChanges(table, local);
+    List<OptionalLong> oldest =
+        source.option(Option.ACCEPT_TABLE).isPresent() ? List.of() : oldestTransactions();
     return Map.of(
         Option.TABLE_BASELINE,
         TableBaseline.of(table, local).text(),
         Option.EARLIER_CHANGES,
-        EarlierChanges.text(earlier));
+        EarlierChanges.text(earlierChanges(table, local, oldest)),
+        Option.COMPARISON_DUE,
+        oldest.isEmpty() ? "" : "true");
   }
 
-  private List<Finding> earlierChanges(UpstreamTable table, Relation.Table local) {
-    List<OptionalLong> transactions;
+  private List<OptionalLong> oldestTransactions() {
     try (Topic topic = new Topic(source)) {
-      transactions =
-          FirstEvents.of(source, topic).stream().map(ChangeEvent::transactionId).toList();
+      return FirstEvents.of(source, topic).stream().map(ChangeEvent::transactionId).toList();
     } catch (KafkaException cause) {
       throw unanswered("the brokers", cause);
     }
+  }
+
+  private List<Finding> earlierChanges(
+      UpstreamTable table, Relation.Table local, List<OptionalLong> transactions) {
     if (transactions.isEmpty()) {
       return List.of();
     }
@@ -217,6 +223,11 @@ final class UpstreamChecks {
           for (UpstreamTable.Column column : table.columnsFollowedBy(local)) {
             settings
                 .flatMap(known -> known.ofColumn(tableName() + "." + column.name()))
+                .ifPresent(faults::add);
+            DebeziumTypes.misfit(
+                    column,
+                    local.types().get(column.placeIn(local).orElseThrow()),
+                    settings.filter(DebeziumSettings::lacksSchemas).isEmpty())
                 .ifPresent(faults::add);
             if (column.type().equals("timestamp")
                 && settings.filter(DebeziumSettings::hidesTimeUnits).isPresent()) {

@@ -3,11 +3,13 @@ package dev.dunlin.serve.kafka;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
+import dev.dunlin.serve.upstream.Check;
 import dev.dunlin.serve.upstream.EarlierChanges;
 import dev.dunlin.serve.upstream.Finding;
 import dev.dunlin.serve.upstream.TableBaseline;
 import dev.dunlin.serve.upstream.UpstreamTable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,7 @@ final class UpstreamWatch {
   private final Connector source;
   private final UpstreamChecks checks;
   private final Unchecked unchecked;
+  private final RowWatch rows;
   private final Optional<TableBaseline> baseline;
   private UpstreamChecks.@Nullable Answers answers;
   private @Nullable Future<UpstreamChecks.Answers> asking;
@@ -46,6 +49,7 @@ final class UpstreamWatch {
     this.source = source;
     checks = new UpstreamChecks(source);
     unchecked = new Unchecked(source);
+    rows = new RowWatch(shift, source);
     baseline = TableBaseline.of(source);
   }
 
@@ -99,6 +103,15 @@ final class UpstreamWatch {
     List<Finding> doubts = new ArrayList<>(pastFault().stream().toList());
     doubts.addAll(unchecked.without(EarlierChanges.of(source)));
     latest.table().ifPresent(table -> doubts.addAll(unsentChanges(table, local)));
+    Optional<String> slot = latest.connector().flatMap(answer -> answer.settings().slot());
+    if (doubts.isEmpty() && latest.table().isPresent() && slot.isPresent()) {
+      Map<Option, String> compared = rows.review(latest.table().get(), local, slot.get());
+      if (!compared.isEmpty()) {
+        save(compared);
+      }
+    }
+    // A row that differs is only a symptom of the others.
+    doubts.sort(Comparator.comparing(doubt -> doubt.check().equals(Check.ROWS.word())));
     warning =
         latest
             .connector()

@@ -15,6 +15,8 @@ public enum Check {
   PUBLICATION,
   ARRAYS,
   PLACEHOLDERS,
+  /** That a comparison finds no row which differs from the database's. */
+  ROWS,
   /** That no version holds a part of the database's transaction. */
   TRANSACTIONS;
 

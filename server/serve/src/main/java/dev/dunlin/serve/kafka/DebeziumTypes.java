@@ -1,0 +1,47 @@
+package dev.dunlin.serve.kafka;
+
+import dev.dunlin.core.Type;
+import dev.dunlin.core.Type.Kind;
+import dev.dunlin.serve.upstream.Check;
+import dev.dunlin.serve.upstream.Finding;
+import dev.dunlin.serve.upstream.UpstreamTable;
+import java.util.Optional;
+
+/**
+ * The pairs of a type in PostgreSQL and a type here for which Debezium's form of a value would pass
+ * for another value, with no reject.
+ */
+final class DebeziumTypes {
+  private DebeziumTypes() {}
+
+  static Optional<Finding> misfit(UpstreamTable.Column column, Type local, boolean hasSchemas) {
+    return formOf(column, local.kind(), hasSchemas)
+        .map(form ->
+            Check.COLUMNS.found(
+                "the column \"%s\" would get other values than the database has, since Debezium sends its type %s as %s"
+                    .formatted(column.name(), column.type(), form),
+                "Give it one type on both sides, or use a table that lacks it. CREATE SUBSCRIPTION reads any type into TEXT."));
+  }
+
+  private static Optional<String> formOf(
+      UpstreamTable.Column column, Kind local, boolean hasSchemas) {
+    boolean isJson = local == Kind.JSON || local == Kind.JSONB;
+    boolean isTimestamp = local == Kind.TIMESTAMP || local == Kind.TIMESTAMPTZ;
+    return switch (column.type()) {
+      case "bit", "varbit" ->
+          unless(local == Kind.BOOLEAN && column.typeModifier() == 1, "bytes, or as a boolean");
+      case "timetz" -> Optional.of("a time in UTC");
+      case "float4" -> unless(local != Kind.DOUBLE, "its shortest digits");
+      case "text", "varchar", "bpchar", "citext" -> unless(!isJson || !hasSchemas, "a JSON string");
+      case "date" -> unless(hasSchemas || local == Kind.DATE, "a count of days");
+      case "timestamp" -> unless(hasSchemas || isTimestamp, "a number");
+      case "time" -> unless(hasSchemas || local == Kind.TIME || local == Kind.INTERVAL, "a number");
+      case "point", "geometry", "geography" -> unless(isJson, "a JSON object");
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<String> unless(boolean fits, String form) {
+    return fits ? Optional.empty() : Optional.of(form);
+  }
+}
