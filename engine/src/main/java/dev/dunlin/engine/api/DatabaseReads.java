@@ -37,7 +37,9 @@ public interface DatabaseReads {
 
   /**
    * Follows a table or view: from a snapshot, from the changes {@code after} a version, or with
-   * neither from now. No version below {@code versionMin} is given as the snapshot.
+   * neither from now. No version below {@code versionMin} is given as the snapshot. With both, the
+   * snapshot is as of {@code after}, which must be the first version of one of a view's query
+   * versions.
    */
   Subscription subscribe(Relation relation, OptionalLong after, boolean snapshot, long versionMin);
 

@@ -117,11 +117,17 @@ final class ReadGateway implements DatabaseReads {
   @Override
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
+    EpochChanges epochs = everyEpoch(relation, after, snapshot, versionMin);
+    OptionalLong claimed = after;
+    if (snapshot && after.isPresent() && epochs instanceof ViewSubscription ofView) {
+      ofView.beginWithRows();
+      claimed = OptionalLong.empty();
+    }
     Subscription whole =
         new WholeWrites(
             relation,
-            everyEpoch(relation, after, snapshot, versionMin),
-            after,
+            epochs,
+            claimed,
             snapshot,
             version -> everyEpoch(relation, OptionalLong.of(version), false, 0),
             context);

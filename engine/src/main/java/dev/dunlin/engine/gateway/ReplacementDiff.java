@@ -36,7 +36,7 @@ final class ReplacementDiff implements AutoCloseable {
 
   private final Relation.View view;
   private final RelationId live;
-  private final LastRows old;
+  private final Optional<LastRows> old;
 
   /** Where the later rows come from, unless that is the live view. */
   private final Optional<LastRows> later;
@@ -49,7 +49,10 @@ final class ReplacementDiff implements AutoCloseable {
   private volatile boolean isClosed;
   private long epochMin;
 
-  /** {@code kept} starts with the rows that the subscriber has, of a past query version. */
+  /**
+   * {@code kept} starts with the rows that the subscriber has, of a past query version. It is empty
+   * if the subscriber has none.
+   */
   ReplacementDiff(
       Relation.View view,
       Relation live,
@@ -64,13 +67,14 @@ final class ReplacementDiff implements AutoCloseable {
     this.resumer = resumer;
     this.gatewayContext = gatewayContext;
     this.scatterGather = scatterGather;
-    old = kept.getFirst();
+    old = kept.stream().findFirst();
     later = kept.stream().skip(1).filter(rows -> rows.version() >= epochMin).findFirst();
     QueryVersions versions = gatewayContext.epochCatalog().catalog().queryVersions(live);
     QueryVersions.Entry last = versions.at(later.map(LastRows::version).orElse(Long.MAX_VALUE));
     target =
         versions.entries().stream()
-            .filter(entry -> entry.firstVersion() >= Math.max(old.until(), epochMin))
+            .filter(entry ->
+                entry.firstVersion() >= Math.max(old.map(LastRows::until).orElse(0L), epochMin))
             .filter(entry -> entry.number() <= last.number())
             .findFirst()
             .orElse(last);
@@ -79,7 +83,15 @@ final class ReplacementDiff implements AutoCloseable {
 
   /** Completes on the event loop, once the difference is whole. */
   CompletableFuture<?> start() {
-    read(old.view(), old.version(), true, this::readLaterRows, done::completeExceptionally);
+    old.ifPresentOrElse(
+        rows ->
+            read(
+                rows.view(),
+                rows.version(),
+                true,
+                this::readLaterRows,
+                done::completeExceptionally),
+        this::readLaterRows);
     return done;
   }
 

@@ -12,9 +12,11 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.LastRows;
 import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,7 @@ final class ViewSubscription implements EpochChanges {
   // Used by one call of next at a time.
   private @Nullable ReplacementDiff crossed;
   private @Nullable PairedDifference pairing;
+  private volatile boolean owesRows;
 
   /** The epochs on both sides of the last crossing. */
   private volatile long crossedFrom;
@@ -93,11 +96,20 @@ final class ViewSubscription implements EpochChanges {
     subscriber.awaitsRebuild = true;
   }
 
+  /** The client has none of the rows of the version that it follows, in which a switch was. */
+  void beginWithRows() {
+    owesRows = true;
+    subscriber.awaitsRebuild = false;
+    subscriber.subscriberBuffer.close();
+  }
+
   @Override
   public CompletableFuture<Changes> next() {
     CompletableFuture<Changes> next = new CompletableFuture<>();
     ReplacementDiff done = crossed;
-    if (done == null) {
+    if (done == null && owesRows) {
+      gatewayContext.eventLoop.execute(() -> findRows(next));
+    } else if (done == null) {
       follow(next);
     } else {
       gatewayContext.compute(next, () -> nextOfDifference(done));
@@ -254,6 +266,41 @@ final class ViewSubscription implements EpochChanges {
     subscriber.awaitsRebuild = false;
     ReplacementDiff own =
         new ReplacementDiff(view, live, kept, epochMin, resumer, gatewayContext, scatterGather);
+    work(
+        own,
+        kept.getFirst().version(),
+        gap.next(),
+        failure -> {
+          if (failure instanceof SqlException error && !error.state().equals(SqlState.DISK_FULL)) {
+            own.close();
+            tries++;
+            gatewayContext.eventLoop.schedule(RETRY_MILLIS, () -> bridge(gap, own.epochMin()));
+          } else {
+            fail(gap.next(), failure);
+          }
+        });
+  }
+
+  /** They are the difference from no rows. */
+  private void findRows(CompletableFuture<Changes> next) {
+    Gap gap = new Gap(next, Violations.notKept(), gatewayContext.nowMillis());
+    Relation live = liveOrFail(gap, gatewayContext.epochCatalog());
+    if (live == null) {
+      return;
+    }
+    long epoch = gatewayContext.numbering().firstEpochFrom(given);
+    ReplacementDiff own =
+        new ReplacementDiff(view, live, List.of(), epoch, resumer, gatewayContext, scatterGather);
+    if (own.target.firstVersion() == epoch && own.target.origin().equals(view.origin())) {
+      work(own, epoch, next, failure -> fail(next, failure));
+    } else {
+      own.close();
+      fail(next, gap.reason());
+    }
+  }
+
+  private void work(
+      ReplacementDiff own, long from, CompletableFuture<Changes> next, Consumer<Throwable> failed) {
     crossing = own;
     if (isClosed) {
       own.close();
@@ -263,16 +310,11 @@ final class ViewSubscription implements EpochChanges {
             .whenComplete((_, failure) -> {
               if (failure == null) {
                 crossed = own;
-                crossedFrom = kept.getFirst().version();
+                crossedFrom = from;
                 crossedTo = own.target.firstVersion();
-                gatewayContext.compute(gap.next(), () -> nextOfDifference(own));
-              } else if (failure instanceof SqlException error
-                  && !error.state().equals(SqlState.DISK_FULL)) {
-                own.close();
-                tries++;
-                gatewayContext.eventLoop.schedule(RETRY_MILLIS, () -> bridge(gap, own.epochMin()));
+                gatewayContext.compute(next, () -> nextOfDifference(own));
               } else {
-                fail(gap.next(), failure);
+                failed.accept(failure);
               }
             });
   }
@@ -303,22 +345,24 @@ final class ViewSubscription implements EpochChanges {
     given = NO_VERSION;
     long version = gatewayContext.numbering().versionOf(crossedTo);
     PartialVersions partial = gatewayContext.partialVersions();
+    ChangeCause cause = owesRows ? ChangeCause.SNAPSHOT : ChangeCause.QUERY;
     Changes part;
     if (partial.isPartial(view.origin(), crossedFrom)
         || partial.isNetted(view.origin(), crossedTo)) {
       Batch rows = done.difference.next();
       part =
           EpochChanges.weighted(
-              version, done.target.number(), ChangeCause.QUERY, rows, !done.difference.hasNext());
+              version, done.target.number(), cause, rows, !done.difference.hasNext());
     } else {
       if (pairing == null) {
         pairing =
             new PairedDifference(
-                done.difference, version, done.target.number(), ChangeCause.QUERY, hidesFailedRows);
+                done.difference, version, done.target.number(), cause, hidesFailedRows);
       }
       part = pairing.next();
     }
     if (part.complete()) {
+      owesRows = false;
       pairing = null;
       crossed = null;
       tries = 0;

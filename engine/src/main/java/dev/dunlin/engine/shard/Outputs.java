@@ -247,7 +247,8 @@ final class Outputs {
 
   /**
    * A table keeps its old rows, since a subscriber may lack the only columns in which they differ.
-   * So does a view with {@link LastRows}, since its later changes may have to be taken back.
+   * So does a view with {@link LastRows}, or with new columns and a sink, since its later changes
+   * may have to be taken back.
    */
   private static @Nullable List<Integer> keyOfReplaces(
       RelationId origin, EpochCatalog epochCatalog) {
@@ -256,7 +257,13 @@ final class Outputs {
         .findByOrigin(origin)
         .filter(Relation.View.class::isInstance)
         .filter(view -> view.queryVersion() == 1 || LastRows.of(view, epochCatalog).isEmpty())
+        .filter(view -> !hasNewColumnsForSink(view, epochCatalog.catalog()))
         .flatMap(Relation::key)
         .orElse(null);
+  }
+
+  private static boolean hasNewColumnsForSink(Relation view, CatalogVersion catalog) {
+    return !catalog.queryVersions(view).entries().getFirst().origin().equals(view.origin())
+        && catalog.connectors().all().stream().anyMatch(sink -> sink.uses(view.name()));
   }
 }

@@ -7,14 +7,22 @@ import dev.dunlin.testkit.PostgresServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -219,6 +227,130 @@ class SinkMigrationsTest {
     }
   }
 
+  @Test
+  void sinksOfEventsMissNoneWhileTheirViewGetsOtherColumnsAgainAndAgain(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_often");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 0)");
+    pair.here(VIEW + "SELECT id, n FROM @");
+    rig.createTopic("m_often", 1);
+    try (Hook hook = new Hook();
+        SinkReader reader = new SinkReader(rig, "m_often", "read_committed")) {
+      createSinksOfEvents("@_v", pair, hook, rig);
+      AtomicBoolean isOver = new AtomicBoolean();
+      FutureTask<List<Integer>> updates =
+          new FutureTask<>(() -> {
+            List<Integer> values = new ArrayList<>();
+            try (Connection connection = pair.connectHere("admin")) {
+              while (!isOver.get()) {
+                Rig.rows(connection, pair.named("UPDATE @ SET n = n + 1"));
+                // The read ends the version, so each value is in one.
+                values.add(
+                    Integer.valueOf(
+                        Rig.rows(connection, pair.named("SELECT n FROM @")).getFirst()));
+              }
+            }
+            return values;
+          });
+      Thread.startVirtualThread(updates);
+      for (int turn = 0; turn < 6; turn++) {
+        pair.here(VIEW + "SELECT id, n, 1 AS extra_%d FROM @".formatted(turn));
+      }
+      isOver.set(true);
+      List<Integer> values = updates.get();
+      Function<Stream<JsonNode>, List<Integer>> missing =
+          sent -> {
+            Set<Integer> seen = sent.map(row -> row.get("n").asInt()).collect(Collectors.toSet());
+            return values.stream().filter(n -> !seen.contains(n)).toList();
+          };
+      Rig.await(
+          () ->
+              missing.apply(
+                  hook.bodies.stream().flatMap(body -> body.get("changes").valueStream())),
+          List.of());
+      Rig.await(
+          () -> {
+            reader.poll();
+            return missing.apply(
+                reader.changes.stream().map(change -> JSON.readTree(change.value())));
+          },
+          List.of());
+      assertThat(reader.repeats).isZero();
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void eventsFromBeforeANamePassedToAnotherColumnAreAGap(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_reused");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 5)");
+    String retype =
+        "BEGIN; ALTER TABLE @ ADD x %s; UPDATE @ SET x = n; ALTER TABLE @ DROP n; ALTER TABLE @ RENAME x TO n; COMMIT";
+    rig.createTopic("m_reused", 1);
+    try (Hook hook = new Hook();
+        SinkReader reader = new SinkReader(rig, "m_reused", "read_committed")) {
+      createSinksOfEvents("@", pair, hook, rig);
+      pair.here(retype.formatted("NUMERIC(5, 1)"));
+      String version = pair.here("UPDATE @ SET n = 6 RETURNING _version").getFirst();
+      rig.awaitRows(
+          "SELECT count(*) FROM dunlin.sinks WHERE name LIKE 'm_reused%' AND last_version >= "
+              + version,
+          "2");
+
+      List<String> sinks = List.of("@_w", "@_k");
+      for (String sink : sinks) {
+        pair.here("ALTER SINK %s SET (paused = 'true')".formatted(sink));
+      }
+      // A writer that has yet to stop delivers nothing after this.
+      pair.here("ALTER TABLE @ ADD m INT");
+      pair.here("UPDATE @ SET n = 7");
+      assertThat(pair.here("SELECT n FROM @")).containsExactly("7.0");
+      pair.here(retype.formatted("NUMERIC(5, 2)"));
+      for (String sink : sinks) {
+        pair.here("ALTER SINK %s SET (paused = 'false')".formatted(sink));
+        pair.awaitSink(sink, "stalled", "another column%accept_gap");
+        pair.here("ALTER SINK %s SET (accept_gap = 'true')".formatted(sink));
+      }
+      awaitEqual("webhook", () -> hook.rows(List.of("id")), List.of("id=1|m=null|n=7.00"));
+      awaitEqual("topic", () -> byParsedKeys(reader), List.of("id=1|m=null|n=7.00"));
+      assertThat(hook.bodies + " " + reader.changes).doesNotContain("\"n\":null");
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void aWebhookThatOftenFailsEndsItsBacklogAcrossANewColumn(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_limited");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, note TEXT)");
+    try (Hook hook = new Hook()) {
+      hook.failsEvery = 3;
+      pair.here(
+          "CREATE SINK @_w FROM @ WITH (url = '%s', snapshot = 'false', paused = 'true')"
+              .formatted(hook.url()));
+      for (int id = 0; id < 6; id++) {
+        // Each version fills a request.
+        pair.here("INSERT INTO @ VALUES (%d, repeat('x', 300000))".formatted(id));
+        pair.here("SELECT count(*) FROM @");
+      }
+      pair.here("ALTER TABLE @ ADD n INT");
+      pair.here("ALTER SINK @_w SET (paused = 'false')");
+      Rig.await(
+          () -> hook.bodies.stream().anyMatch(body -> body.get("snapshot").asBoolean()), true);
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  private static void createSinksOfEvents(String relation, Subscribed pair, Hook hook, Rig rig)
+      throws Exception {
+    String sink = "CREATE SINK %s FROM " + relation + " WITH (%s, snapshot = 'false')";
+    pair.here(sink.formatted("@_w", "url = '%s'".formatted(hook.url())));
+    pair.here(sink.formatted("@_k", rig.options("@")));
+    pair.awaitSink("@_w", "running", "");
+    pair.awaitSink("@_k", "running", "");
+  }
+
   private static List<String> columnsOf(String relation, Subscribed pair) throws Exception {
     return pair.here(
         "SELECT attname FROM pg_attribute a JOIN pg_class c ON c.oid = attrelid WHERE relname = '%s' AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
@@ -263,6 +395,8 @@ class SinkMigrationsTest {
   static final class Hook implements AutoCloseable {
     final List<JsonNode> bodies = new CopyOnWriteArrayList<>();
     volatile boolean isDown;
+    volatile int failsEvery = Integer.MAX_VALUE;
+    private final AtomicInteger requests = new AtomicInteger();
     private final HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -272,7 +406,8 @@ class SinkMigrationsTest {
           exchange -> {
             try (exchange) {
               JsonNode body = JSON.readTree(exchange.getRequestBody().readAllBytes());
-              exchange.sendResponseHeaders(!isDown && bodies.add(body) ? 204 : 503, -1);
+              boolean fails = isDown || requests.incrementAndGet() % failsEvery == 0;
+              exchange.sendResponseHeaders(!fails && bodies.add(body) ? 204 : 503, -1);
             }
           });
       server.start();

@@ -219,6 +219,41 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aTableThatWasLoadedAgainKeepsItsOwnColumns() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 1)");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, old INT, n INT, own INT); ALTER TABLE @ DROP old");
+    pair.sinkToTable("@", "");
+    awaitSameThere("SELECT id, n FROM @");
+    pair.there(
+        "CREATE TABLE new AS SELECT id, n, 7 AS own FROM @; DROP TABLE @; ALTER TABLE new RENAME TO @");
+    pair.here("INSERT INTO @ VALUES (2, 2)");
+    Rig.await(() -> pair.there("SELECT * FROM @ ORDER BY id"), List.of("1|1|7", "2|2|null"));
+  }
+
+  @Test
+  void anUpdatableViewWithADomainIsRefilledByTheDifference() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, at TEXT); INSERT INTO @ VALUES (1, '2027-01-01T10:00:00Z'), (2, NULL)");
+    pair.there(
+        """
+        CREATE DOMAIN whole AS timestamptz(0); CREATE DOMAIN moment AS whole;
+        CREATE TABLE stored (id INT PRIMARY KEY, at moment, n INT); CREATE VIEW @ AS SELECT id, at FROM stored\
+        """);
+    pair.sinkToTable("@", "");
+    awaitSameThere("SELECT id FROM @ ORDER BY id");
+    pair.there(
+        "CREATE TABLE notes (id INT REFERENCES stored ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
+    pair.here("ALTER TABLE @ ADD n INT DEFAULT 5");
+    pair.here("DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (3)");
+    pair.there("CREATE OR REPLACE VIEW @ AS TABLE stored");
+    awaitSameThere("SELECT id, n FROM @ ORDER BY id");
+    assertThat(pair.there("TABLE notes")).containsExactly("1");
+    pair.here("UPDATE @ SET at = '2027-01-01T10:00:00.5Z'");
+    awaitStall("would round");
+  }
+
+  @Test
   void aTableThatWasEmptiedOrChangedIsFilledAgain() throws Exception {
     pair.here(ALERTS + "; INSERT INTO @ VALUES (3, 7, 500), (4, 7, 500)");
     pair.sinkToTable("@_v", ", key = 'rule'");

@@ -133,6 +133,32 @@ class SubscriptionTest {
   }
 
   @Test
+  void updatesThatLeaveOutLargeValuesShareVersions() throws Exception {
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY, n int, a text)");
+    pair.there(
+        "INSERT INTO @ SELECT i, 0, i || %s FROM generate_series(1, 100) i".formatted(LARGE));
+    pair.subscribe("@");
+    disable();
+    pair.there(
+        "DO 'BEGIN FOR i IN 1..100 LOOP UPDATE @ SET n = 1 WHERE id = i; COMMIT; END LOOP; END'");
+    try (SinkMigrationsTest.Hook hook = new SinkMigrationsTest.Hook()) {
+      pair.here(
+          "CREATE SINK @_w FROM @ WITH (url = '%s', snapshot = 'false')".formatted(hook.url()));
+      pair.here("ALTER SUBSCRIPTION @_s ENABLE");
+      pair.awaitSame("SELECT sum(n), sum(length(a)) FROM @");
+      Callable<List<Long>> versions =
+          () ->
+              hook.bodies.stream()
+                  .flatMap(body -> body.get("changes").valueStream())
+                  .map(change -> change.get("_version").asLong())
+                  .toList();
+      Rig.await(() -> versions.call().size() >= 100, true);
+      assertThat(Set.copyOf(versions.call())).hasSizeLessThan(50);
+      pair.here("DROP SINK @_w");
+    }
+  }
+
+  @Test
   void partitionsAndTruncatesAreFollowed() throws Exception {
     pair.there(
         """

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the engine does for sinks, whose writers are not simulated. */
@@ -44,6 +45,38 @@ class SinkNeedsTest {
       ops.addAll(console.await(late.next()).ops());
     }
     assertThat(ops).containsExactly(ChangeOp.INSERT, ChangeOp.DELETE);
+  }
+
+  @Test
+  void aSinksViewHasASnapshotAtTheVersionInWhichItGotItsColumns() {
+    console.define(database, "CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+    console.define(database, "CREATE MATERIALIZED VIEW v AS SELECT id FROM t");
+    change(
+        new ConnectorChange.Create(
+            new Connector(0, Connector.Kind.SINK, "s", "v", Map.of()), false));
+    console.write(database, 1, "INSERT INTO t VALUES (1, 1), (2, 2)");
+    var _ = console.await(subscribe("v", OptionalLong.empty()).next());
+    console.define(database, "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, n FROM t");
+    Relation view = database.catalog().find("v").orElseThrow();
+    long switched = database.catalog().queryVersions(view).live().firstVersion();
+    console.scheduler.runFor(5_000_000);
+    console.write(database, 2, "DELETE FROM t WHERE id = 1");
+    console.write(database, 3, "INSERT INTO t VALUES (3, 3)");
+    console.write(database, 4, "UPDATE t SET n = 9 WHERE id = 2");
+    console.scheduler.runFor(60_000_000);
+
+    Subscription late = database.subscribe(view, OptionalLong.of(switched), true, 0);
+    Changes first = console.await(late.next());
+    assertThat(first.version()).isEqualTo(switched);
+    assertThat(
+            IntStream.range(0, first.rows().size())
+                .mapToObj(row -> first.rows().row(row).toString()))
+        .containsExactlyInAnyOrder("[1, 1]", "[2, 2]");
+    List<ChangeOp> ops = new ArrayList<>();
+    while (ops.size() < 3) {
+      ops.addAll(console.await(late.next()).ops());
+    }
+    assertThat(ops).containsExactlyInAnyOrder(ChangeOp.DELETE, ChangeOp.REPLACE, ChangeOp.INSERT);
   }
 
   @Test

@@ -211,6 +211,11 @@ final class SinkWriter {
       SinkRecords records =
           new SinkRecords(
               shift.connector, relation, encoding, partitionCount, new StandingErrors());
+      if (!bookmark.layout().isEmpty()
+          && lost.isEmpty()
+          && followFromSwitch(bookmark.version(), records, old)) {
+        return;
+      }
       // Changes that the topic may have already are not written again.
       boolean owesChanges = !isSameLayout && !bookmark.layout().isEmpty() && lost.isEmpty();
       SinkRecords missed =
@@ -277,6 +282,27 @@ final class SinkWriter {
     }
   }
 
+  /** Says false unless the snapshot of {@link SinkStatements#owedSwitch} is to be had. */
+  private boolean followFromSwitch(long after, SinkRecords records, TopicKeys old) {
+    OptionalLong switched = SinkStatements.owedSwitch(after, relation, shift);
+    if (switched.isEmpty() || shift.oversized.isOutdated(after, shift, relation, encoding)) {
+      return false;
+    }
+    try (Subscription subscription = shift.database.subscribe(relation, switched, true, 0)) {
+      Changes first;
+      try {
+        first = take(subscription.next());
+      } catch (SqlException error) {
+        if (SinkStatements.needsSnapshot(error, shift, relation, after)) {
+          return false;
+        }
+        throw error;
+      }
+      writeAfter(writeSnapshot(first, subscription, records, old), subscription, records);
+      return true;
+    }
+  }
+
   private void writeMissed(long after, long snapshotVersion, SinkRecords records, TopicKeys old) {
     try (SinkFeed missed = SinkFeed.missed(after, relation, shift).orElse(null)) {
       if (missed == null || shift.oversized.isOutdated(after, shift, relation, encoding)) {
@@ -291,15 +317,16 @@ final class SinkWriter {
   /** Makes the topic say what the snapshot does, whatever it said before. Gives the last part. */
   private Changes writeSnapshot(
       Changes first, Subscription subscription, SinkRecords records, TopicKeys old) {
+    // The snapshot of a switch may follow the topic's last version at once.
+    long early =
+        Math.min(first.version(), Math.max(first.version() - 1, old.committedVersion() + 1));
     begin();
     shift.sinkBudget.write(
         shift,
         producer,
         () ->
-            old.forEachOfOtherForm((partition, key) ->
-                send(
-                    records.tombstone(partition, key, first.version() - 1, first),
-                    first.version() - 1)));
+            old.forEachOfOtherForm(
+                (partition, key) -> send(records.tombstone(partition, key, early, first), early)));
     old.incomplete().forEach(partition -> send(records.reset(partition, first), first.version()));
     Changes changes = first;
     write(changes, records, old::keep);

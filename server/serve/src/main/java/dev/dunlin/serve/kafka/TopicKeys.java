@@ -146,6 +146,10 @@ final class TopicKeys implements AutoCloseable {
     });
   }
 
+  long committedVersion() {
+    return committedVersion;
+  }
+
   /** The partitions that have lost records, whose keys a consumer may still hold. */
   Set<Integer> incomplete() {
     return incomplete;

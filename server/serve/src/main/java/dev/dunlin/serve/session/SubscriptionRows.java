@@ -100,7 +100,11 @@ final class SubscriptionRows implements Rows {
             failedRows.applyTo(
                 session
                     .database()
-                    .subscribe(relation, statement.after(), snapshot, session.versions().floor()),
+                    .subscribe(
+                        relation,
+                        statement.after(),
+                        snapshot && statement.after().isEmpty(),
+                        session.versions().floor()),
                 session.database(),
                 snapshot),
             statement.after(),

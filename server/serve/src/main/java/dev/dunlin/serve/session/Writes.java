@@ -29,6 +29,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.serve.kafka.Preflight;
+import dev.dunlin.serve.kafka.SinkSwitches;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.sink.SinkStatements;
@@ -80,6 +81,7 @@ record Writes(Session session, Reads reads) {
     session.transaction().checkWritable(tag(bound));
     Definition definition =
         bound instanceof Definition.ChangeConnector(ConnectorChange change) ? tried(change) : bound;
+    SinkSwitches.awaitBefore(definition, session.database(), Waiter::outcome);
     DeferredDefinitions definitions = session.deferred().definitions();
     if (!session.deferred().isDeferring()) {
       return finish(

@@ -187,7 +187,7 @@ public final class PostgresSink {
         target.apply(part.get(), inserts);
       }
     }
-    target.finish(saved.columns());
+    target.finish(saved);
   }
 
   /** Empty unless the table is this sink's. */

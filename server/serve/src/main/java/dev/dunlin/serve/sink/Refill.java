@@ -16,6 +16,9 @@ final class Refill {
   private final String table;
   private final String columns;
 
+  /** Two expressions that find a row of the table again. */
+  private String place = "tableoid, ctid";
+
   /** Makes the table {@link #SNAPSHOT}, for the caller to fill. */
   Refill(TargetDatabase database, String table, List<String> columns) throws SQLException {
     this.database = database;
@@ -50,6 +53,13 @@ final class Refill {
    * compared, since 1.0 equals 1.00, NULL equals nothing, and JSON has no equality.
    */
   void apply(List<String> identity) throws SQLException {
+    boolean isView =
+        database
+            .run("SELECT 1 FROM pg_class WHERE oid = ?::regclass AND relkind = 'v'", table)
+            .isPresent();
+    if (isView) {
+      place = "0, ROW(%s)::text COLLATE \"C\"".formatted(String.join(", ", identity));
+    }
     findDifference(identity);
     if (database
         .run(
@@ -65,6 +75,12 @@ final class Refill {
       delete("new_row IS NOT NULL");
     }
     insert(isUpdated ? "old_row IS NULL" : "true");
+    if (isView) {
+      // A view's equal rows cannot be told apart, so the delete of one has taken them all.
+      database.run("DROP TABLE pg_temp.dunlin_difference");
+      findDifference(identity);
+      insert("old_row IS NULL");
+    }
   }
 
   /** In a table that refers to itself, a delete may cascade to the rows that stay. */
@@ -84,17 +100,18 @@ final class Refill {
   private void findDifference(List<String> identity) throws SQLException {
     String rows =
         """
-        SELECT tableoid, ctid, ROW(%s)::text COLLATE "C" AS cells, ROW(%s)::text COLLATE "C" AS id,
+        ROW(%s)::text COLLATE "C" AS cells, ROW(%s)::text COLLATE "C" AS id,
           row_number() OVER (PARTITION BY ROW(%2$s)::text COLLATE "C") AS nth FROM\
         """
             .formatted(columns, String.join(", ", identity));
     database.run(
         """
         CREATE TEMPORARY TABLE dunlin_difference ON COMMIT DROP AS
-        SELECT o.tableoid AS old_table, o.ctid AS old_row, n.ctid AS new_row
-        FROM (%s %s) o FULL JOIN (%1$s %3$s) n USING (id, nth) WHERE o.cells IS DISTINCT FROM n.cells\
+        SELECT old_table, old_row, new_row
+        FROM (SELECT %4$s, %1$s %2$s) o (old_table, old_row) FULL JOIN (SELECT ctid, %1$s %3$s) n (new_row) USING (id, nth)
+        WHERE o.cells IS DISTINCT FROM n.cells\
         """
-            .formatted(rows, table, SNAPSHOT));
+            .formatted(rows, table, SNAPSHOT, place));
     database.run("ANALYZE pg_temp.dunlin_difference");
   }
 
@@ -106,8 +123,8 @@ final class Refill {
 
   private void delete(String condition) throws SQLException {
     database.run(
-        "DELETE FROM %s WHERE (tableoid, ctid) IN (SELECT old_table, old_row FROM pg_temp.dunlin_difference WHERE %s)"
-            .formatted(table, condition));
+        "DELETE FROM %s WHERE (%s) IN (SELECT old_table, old_row FROM pg_temp.dunlin_difference WHERE %s)"
+            .formatted(table, place, condition));
   }
 
   /**
@@ -120,9 +137,9 @@ final class Refill {
       database.run(
           """
           UPDATE %s t SET (%s) = (SELECT %2$s FROM %3$s n WHERE n.ctid = d.new_row)
-          FROM pg_temp.dunlin_difference d WHERE t.tableoid = d.old_table AND t.ctid = d.old_row AND d.new_row IS NOT NULL\
+          FROM (TABLE pg_temp.dunlin_difference) d WHERE (%4$s) = (d.old_table, d.old_row) AND d.new_row IS NOT NULL\
           """
-              .formatted(table, columns, SNAPSHOT));
+              .formatted(table, columns, SNAPSHOT, place));
       return true;
     } catch (SQLException failure) {
       if (!CONFLICTS.contains(String.valueOf(failure.getSQLState()))) {

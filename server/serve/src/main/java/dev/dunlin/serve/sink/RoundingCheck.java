@@ -96,10 +96,7 @@ final class RoundingCheck {
     }
     // A text is the only way to give a value of a type that Dunlin lacks, in any of its spellings.
     boolean isSpelling =
-        isText(type)
-            && !column.isDomain()
-            && !MONEY_OIDS.contains(column.typeOid())
-            && elementType(oid).isEmpty();
+        isText(type) && !MONEY_OIDS.contains(column.typeOid()) && elementType(oid).isEmpty();
     return !isSpelling && !(type.isJson() && oid == PgType.JSONB.oid());
   }
 

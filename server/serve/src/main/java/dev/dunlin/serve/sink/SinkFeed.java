@@ -5,6 +5,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
@@ -46,14 +48,16 @@ public final class SinkFeed implements AutoCloseable {
   private long version;
   private boolean isComplete = true;
   private long lastVersionToTake;
+  private long endVersion = Long.MAX_VALUE;
   private long snapshotWaitNanos;
   private long deliveredAtNanos = System.nanoTime() - IDLE_NANOS;
 
-  private SinkFeed(SinkHost host, Relation stored, OptionalLong after, long versionMin) {
+  private SinkFeed(
+      SinkHost host, Relation stored, OptionalLong after, boolean snapshot, long versionMin) {
     this.host = host;
     this.stored = stored;
     relation = DroppedColumns.hiddenIn(stored);
-    isAtSnapshot = after.isEmpty();
+    isAtSnapshot = snapshot;
     firstVersionToReport = host.database().status().version();
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
@@ -76,31 +80,70 @@ public final class SinkFeed implements AutoCloseable {
       return Optional.empty();
     }
     OptionalLong switched = SinkStatements.switchRightAfter(version, relation, host);
-    return resumed(switched.orElse(version), relation, host);
+    long after = switched.orElse(version);
+    Catalog catalog = host.database().catalog().committed();
+    ColumnHistory history = catalog.names().columnsOf(relation);
+    if (relation instanceof Relation.Table table
+        && catalog.numbering().firstEpochFrom(after + 1) < history.reusedAt()) {
+      long last = catalog.numbering().versionOf(history.reusedAt() - 1);
+      if (!allFit(after, last, new ReusedNames(table, history), host)) {
+        SinkStatements.checkMaySkip(
+            host.connector(),
+            after,
+            new SqlException(
+                SqlState.VERSION_TOO_OLD,
+                "in the changes after version %d, a column's name meant another column"
+                    .formatted(after)));
+        after = last;
+      }
+    }
+    return resumed(after, relation, host);
+  }
+
+  private static boolean allFit(long after, long last, ReusedNames names, SinkHost host) {
+    try (SinkFeed early = resumed(after, names.table(), host).orElse(null)) {
+      while (early != null && early.nextVersion() <= last) {
+        if (!names.fit(early.take().rows())) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  /** It begins with the snapshot of {@link SinkStatements#owedSwitch}, if there is one. */
+  static Optional<SinkFeed> atSwitch(long after, Relation relation, SinkHost host) {
+    OptionalLong switched = SinkStatements.owedSwitch(after, relation, host);
+    return switched.isEmpty()
+        ? Optional.empty()
+        : new SinkFeed(host, relation, switched, true, 0).ifItFollows(after);
   }
 
   /** Empty if {@code version} is 0, or the changes after it are not to be had. */
   private static Optional<SinkFeed> resumed(long version, Relation relation, SinkHost host) {
-    if (version > 0) {
-      SinkFeed resumed = new SinkFeed(host, relation, OptionalLong.of(version), 0);
-      try {
-        var _ = resumed.nextVersion();
-        return Optional.of(resumed);
-      } catch (RuntimeException failure) {
-        resumed.close();
-        if (!(failure instanceof SqlException error
-            && SinkStatements.needsSnapshot(error, host, relation, version))) {
-          throw failure;
-        }
+    return version == 0
+        ? Optional.empty()
+        : new SinkFeed(host, relation, OptionalLong.of(version), false, 0).ifItFollows(version);
+  }
+
+  private Optional<SinkFeed> ifItFollows(long after) {
+    try {
+      var _ = nextVersion();
+      return Optional.of(this);
+    } catch (RuntimeException failure) {
+      close();
+      if (failure instanceof SqlException error
+          && SinkStatements.needsSnapshot(error, host, stored, after)) {
+        return Optional.empty();
       }
+      throw failure;
     }
-    return Optional.empty();
   }
 
   static SinkFeed snapshot(long versionMin, Relation relation, SinkHost host) {
     // It must be no older than any version that the destination may have.
     long newest = host.database().status().version();
-    return new SinkFeed(host, relation, OptionalLong.empty(), Math.max(versionMin, newest));
+    return new SinkFeed(host, relation, OptionalLong.empty(), true, Math.max(versionMin, newest));
   }
 
   /** Whether this delivery begins with all the relation's rows. */
@@ -140,9 +183,17 @@ public final class SinkFeed implements AutoCloseable {
 
   /** The delivery's next changes. A full one ends with the version that it is in. */
   Optional<Changes> more(boolean isFull) {
-    return !isComplete || (!isFull && version < lastVersionToTake && comesSoon())
+    return !isComplete
+            || (!isFull && version < lastVersionToTake && comesSoon() && nextVersion() < endVersion)
         ? Optional.of(take())
         : Optional.empty();
+  }
+
+  /** Whether a delivery can begin before this version. It then also ends before it. */
+  boolean hasChangesBefore(long end) {
+    endVersion = end;
+    lastVersionToTake = end;
+    return nextVersion() < end;
   }
 
   void noteDelivered() {

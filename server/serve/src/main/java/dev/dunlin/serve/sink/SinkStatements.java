@@ -89,6 +89,22 @@ public final class SinkStatements {
     return sink.option(Option.START_VERSION).map(Long::parseLong).orElse(0L);
   }
 
+  /**
+   * The version whose snapshot a sink must deliver next, if it wants each change and has had all of
+   * its view's old columns. A later snapshot would lack the rows that came in that very version,
+   * and have gone since.
+   */
+  public static OptionalLong owedSwitch(long after, Relation relation, SinkHost host) {
+    return maySkip(host.connector(), after)
+        ? OptionalLong.empty()
+        : switchRightAfter(after, relation, host);
+  }
+
+  private static boolean maySkip(Connector sink, long after) {
+    return startVersion(sink) == 0
+        || after <= sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L);
+  }
+
   /** The version in which a view got its columns, if that is the next after {@code version}. */
   static OptionalLong switchRightAfter(long version, Relation relation, SinkHost host) {
     Catalog catalog = host.database().catalog().committed();
@@ -129,8 +145,7 @@ public final class SinkStatements {
 
   /** Throws the reason, with advice, unless the sink may go on from a snapshot by itself. */
   static void checkMaySkip(Connector sink, long after, SqlException reason) {
-    if (startVersion(sink) > 0
-        && after > sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L)) {
+    if (!maySkip(sink, after)) {
       throw reason.withDetail(
           "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
               .formatted(Names.quoteIfNeeded(sink.name())));

@@ -23,15 +23,18 @@ record TargetShape(long oid, String storage, Map<String, Column> columns) {
             SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
           FROM pg_class WHERE oid = ANY (ARRAY(SELECT target UNION SELECT relid FROM pg_partition_tree(target)))),
         'columns', (
+          WITH RECURSIVE typed AS (
+            SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
+            UNION ALL SELECT attname, attnum, typbasetype, typtypmod FROM typed JOIN pg_type ON oid = atttypid WHERE typtype = 'd')
           SELECT coalesce(json_object_agg(attname, json_build_object(
             'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
-            'type', format_type(atttypid, atttypmod), 'isDomain', typtype = 'd')), '{}')
-          FROM pg_attribute JOIN pg_type ON oid = atttypid WHERE attrelid = target AND attnum > 0 AND NOT attisdropped))
+            'type', format_type(atttypid, atttypmod))), '{}')
+          FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
       FROM (SELECT ?::regclass) given (target)\
       """;
 
-  /** {@code type} is as SQL has it, with its modifier. */
-  record Column(int number, long typeOid, int typeModifier, String type, boolean isDomain) {}
+  /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
+  record Column(int number, long typeOid, int typeModifier, String type) {}
 
   /** It holds until the transaction ends. The lock is that of any write. */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {

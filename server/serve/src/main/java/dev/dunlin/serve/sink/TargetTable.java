@@ -98,12 +98,15 @@ final class TargetTable {
     }
   }
 
-  /** Ends a delivery. {@code written} has the {@link TableBookmark#columns} of the last one. */
-  void finish(List<Integer> written) throws SQLException {
+  /** Ends a delivery. {@code last} is the bookmark of the one before. */
+  void finish(TableBookmark last) throws SQLException {
     flush();
     if (refill == null) {
       return;
     }
+    // Another table numbers its columns anew.
+    List<Integer> written =
+        last.table().equals(Long.toString(shape.oid())) ? last.columns() : List.of();
     List<Integer> numbers = numbers();
     List<Integer> known =
         all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();

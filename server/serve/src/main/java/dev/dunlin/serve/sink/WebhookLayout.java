@@ -31,6 +31,10 @@ record WebhookLayout(String name, long since) {
 
   /** With the {@link WebhookHistory} in which {@code since} counts. */
   Map<Option, String> asOptions(String history) {
-    return Map.of(Option.LAYOUT, name + " " + since, Option.HISTORY, history);
+    return Map.of(Option.LAYOUT, text(), Option.HISTORY, history);
+  }
+
+  String text() {
+    return name + " " + since;
   }
 }

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,41 +93,69 @@ public final class WebhookSink {
       host.alter(new WebhookLayout(layout, since).asOptions(history));
       return;
     }
-    boolean owesSnapshot = after < saved.since();
     HttpClient client = clientOf(sink);
-    try (SinkFeed feed =
-        owesSnapshot
-            ? SinkFeed.snapshot(saved.since(), relation, host)
-            : SinkFeed.after(after, relation, host)) {
-      if (owesSnapshot) {
-        long end = feed.nextVersion();
-        try (SinkFeed missed =
-            SinkFeed.missed(after, relation, host)
-                .or(() -> SinkFeed.missed(saved.since() - 1, relation, host))
-                .orElse(null)) {
-          if (missed != null && !new WebhookSink(host, missed, client).deliverBefore(end)) {
-            return;
-          }
+    try (SinkFeed atSwitch = SinkFeed.atSwitch(after, relation, host).orElse(null)) {
+      if (atSwitch != null) {
+        new WebhookSink(host, atSwitch, client).follow();
+      } else if (after < saved.since()) {
+        followFromSnapshot(host, relation, after, saved, client);
+      } else {
+        try (SinkFeed feed = SinkFeed.after(after, relation, host)) {
+          new WebhookSink(host, feed, client).follow();
         }
-      }
-      WebhookSink writer = new WebhookSink(host, feed, client);
-      while (true) {
-        writer.deliver(feed.begin());
-        if (WebhookHistory.mayBeLost(sink, host.database())) {
-          // A report could make the next writer take its snapshot for delivered.
-          return;
-        }
-        feed.noteDelivered();
       }
     } finally {
       client.shutdownNow();
     }
   }
 
+  private static void followFromSnapshot(
+      SinkHost host, Relation relation, long after, WebhookLayout layout, HttpClient client) {
+    try (SinkFeed feed = SinkFeed.snapshot(layout.since(), relation, host)) {
+      long end = feed.nextVersion();
+      try (SinkFeed missed =
+          SinkFeed.missed(after, relation, host)
+              .or(() -> SinkFeed.missed(layout.since() - 1, relation, host))
+              .orElse(null)) {
+        if (missed != null && !new WebhookSink(host, missed, client).deliverBefore(end, layout)) {
+          return;
+        }
+      }
+      new WebhookSink(host, feed, client).follow();
+    }
+  }
+
+  private void follow() {
+    while (true) {
+      deliver(feed.begin());
+      if (WebhookHistory.mayBeLost(host.connector(), host.database())) {
+        // A report could make the next writer take its snapshot for delivered.
+        return;
+      }
+      feed.noteDelivered();
+    }
+  }
+
   /** Says false if it had to go further, so that the snapshot would be old. */
-  private boolean deliverBefore(long snapshotVersion) {
-    while (feed.nextVersion() < snapshotVersion) {
-      deliver(feed.take());
+  private boolean deliverBefore(long snapshotVersion, WebhookLayout layout) {
+    long delivered = 0;
+    try {
+      while (feed.hasChangesBefore(snapshotVersion)) {
+        Changes first = feed.take();
+        if (!first.rows().isEmpty()) {
+          deliver(first);
+          delivered = feed.version();
+          // To report a later version would say that the snapshot has been delivered.
+          host.reportDelivered(Math.min(delivered, layout.since() - 1));
+        }
+      }
+    } catch (SqlException failure) {
+      if (delivered >= layout.since()
+          && host.database().catalog().connectors().all().contains(host.connector())) {
+        host.alter(Map.of(Option.LAYOUT, new WebhookLayout(layout.name(), delivered + 1).text()));
+        host.reportDelivered(delivered);
+      }
+      throw failure;
     }
     return feed.version() < snapshotVersion;
   }

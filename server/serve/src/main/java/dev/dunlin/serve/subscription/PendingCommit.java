@@ -106,6 +106,13 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
     return rowCount > rowsMax / 2 || bytes > bytesMax / 2 || workspace != null;
   }
 
+  /** Whether {@link #send} would wait for the commit, so that nothing is collected meanwhile. */
+  boolean needsWorkspace() {
+    return workspace != null
+        || !state.isEmpty()
+        || tables.values().stream().anyMatch(TableChanges::needsStoredRows);
+  }
+
   boolean isSending() {
     return !inFlight.isDone();
   }
@@ -186,9 +193,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   /** Starts the commit. It is saved once {@link #awaitSent} has returned. */
   void send(String newPositionText) {
     awaitSent();
-    if (workspace != null
-        || !state.isEmpty()
-        || tables.values().stream().anyMatch(TableChanges::needsStoredRows)) {
+    if (needsWorkspace()) {
       expectPosition(positionText);
       spill();
       commitWorkspace(newPositionText);

@@ -26,6 +26,9 @@ public final class SubscriptionReader {
   /** How often the position is saved while only other tables change, to release their WAL. */
   private static final long IDLE_SAVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** For how long a backlog is collected between two commits that the reader must wait for. */
+  private static final long COLLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final long REPORT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final ReaderHost host;
@@ -191,7 +194,11 @@ public final class SubscriptionReader {
       if (!decoder.isInTransaction()) {
         // With no message, the last position received is a commit's end or a keep-alive's.
         received = Math.max(received, message == null ? stream.received() : decoder.commitEnd());
-        if (commit.isFull() || !commit.isSending()) {
+        boolean collectsMore =
+            message != null
+                && commit.needsWorkspace()
+                && System.nanoTime() - sentAtNanos < COLLECT_NANOS;
+        if (!collectsMore && (commit.isFull() || !commit.isSending())) {
           confirm(stream);
           if (!tablesOf(subscription, host.database().catalog()).equals(tables)) {
             return;
