@@ -182,8 +182,18 @@ public final class OneOff {
       return;
     }
     PartitionedState state = PartitionedState.of(keyed);
-    state.add(keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows);
+    Charges ofState = new Charges();
+    Runnable meter = ofState.meter(state::bytes);
+    Batches.slices(
+        keyed instanceof Rel.Rank rank ? contenders(rank, rows) : rows,
+        Batches.ROWS_MAX,
+        some -> {
+          Meter.current().check();
+          state.add(some);
+          meter.run();
+        });
     state.flush(narrow);
+    ofState.release();
   }
 
   /** The rows that may get a place. */

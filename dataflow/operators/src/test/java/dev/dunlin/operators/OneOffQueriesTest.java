@@ -161,6 +161,16 @@ class OneOffQueriesTest {
     });
   }
 
+  @Test
+  void whatAWindowSortsCounts() {
+    Expr key = call("lpad", Casts.explicit(column(BIG, 0), Type.TEXT), integer(1000));
+    Rel ranked =
+        new Rel.Rank(BIG, Rel.RankKind.ROW_NUMBER, List.of(), List.of(new SortKey(key, false, false)), Long.MAX_VALUE);
+    OneOff.Source source = Plans.source(thousandRows());
+    new MeterHost(new StatementMemory(600_000)) {}.during(
+        () -> assertFails(() -> runMetered(ranked, source, false), SqlState.LIMIT_EXCEEDED));
+  }
+
   private static void runMetered(Rel rel, OneOff.Source source, boolean isCanceled) {
     var _ =
         new StatementMeter(() -> isCanceled, new AtomicLong()).step(() -> OneOff.run(rel, source));
