@@ -13,30 +13,38 @@ import dev.dunlin.plan.Rels;
 public final class PlanningCost {
   private static final long BRIEF_MAX = 5_000;
 
+  private final long costMax;
   private long termCount;
   private long scanCount;
   private long combinations = 1;
 
-  private PlanningCost() {}
-
-  public static boolean isBrief(Query query) {
-    PlanningCost cost = new PlanningCost();
-    var _ = cost.add(query.rows());
-    return cost.isBrief();
+  private PlanningCost(long costMax) {
+    this.costMax = costMax;
   }
 
-  private boolean isBrief() {
-    return termCount + combinations * scanCount <= BRIEF_MAX;
+  public static boolean isBrief(Query query) {
+    return of(query.rows(), BRIEF_MAX) <= BRIEF_MAX;
+  }
+
+  /** About its terms and keys. Counting stops once they are over {@code costMax}. */
+  public static long of(Rel rel, long costMax) {
+    PlanningCost cost = new PlanningCost(costMax);
+    var _ = cost.add(rel);
+    return cost.total();
+  }
+
+  private long total() {
+    return termCount + combinations * scanCount;
   }
 
   private Rel add(Rel rel) {
     termCount++;
     scanCount += rel instanceof Rel.Scan ? 1 : 0;
-    return isBrief() ? Rels.map(rel, this::add, this::add) : rel;
+    return total() <= costMax ? Rels.map(rel, this::add, this::add) : rel;
   }
 
   private Expr add(Expr expression) {
-    combinations = Math.min(BRIEF_MAX, combinations * combinationsOf(expression));
+    combinations = Math.min(costMax, combinations * combinationsOf(expression));
     return expression;
   }
 
@@ -47,9 +55,9 @@ public final class PlanningCost {
     }
     boolean multiplies = call.function().equals(Ops.AND);
     long count = multiplies ? 1 : 0;
-    for (int at = 0; at < call.arguments().size() && isBrief(); at++) {
+    for (int at = 0; at < call.arguments().size() && total() <= costMax; at++) {
       long more = combinationsOf(call.arguments().get(at));
-      count = Math.min(BRIEF_MAX, multiplies ? count * more : count + more);
+      count = Math.min(costMax, multiplies ? count * more : count + more);
     }
     return multiplies || call.function().equals(Ops.OR) || call.function().equals(Ops.IN)
         ? Math.max(1, count)

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.shard;
 
+import dev.dunlin.engine.lookup.PlanningCost;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
@@ -33,6 +34,9 @@ import java.util.function.LongSupplier;
 
 /** Answers gateways' questions from one shard's state, at versions that it has finished. */
 final class Answers {
+  /** Listing keys holds up the worker, and a scan does not. So past this, a read's fragments scan. */
+  private static final long LISTING_COST_MAX = 200_000;
+
 
   private final Shard shard;
   private final KeySamples samples;
@@ -83,8 +87,13 @@ final class Answers {
       LongRead.Slices rows = backfilled(scanOf(fragments.getFirst()), ask.version());
       return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
     }
-    List<LongRead.Slices> inputs =
-        fragments.stream().map(fragment -> input(fragment, ask.version(), epochCatalog)).toList();
+    List<LongRead.Slices> inputs = new ArrayList<>(fragments.size());
+    long listingCost = 0;
+    for (Rel fragment : fragments) {
+      boolean mayLookUp = listingCost <= LISTING_COST_MAX;
+      inputs.add(input(fragment, mayLookUp, ask.version(), epochCatalog));
+      listingCost += mayLookUp && fragments.size() > 1 ? PlanningCost.of(fragment, LISTING_COST_MAX / 2) : 0;
+    }
     List<RelationId> origins =
         fragments.stream()
             .map(fragment -> epochCatalog.catalog().require(scanOf(fragment).relation()).origin())
@@ -141,10 +150,10 @@ final class Answers {
     return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kinds())));
   }
 
-  private LongRead.Slices input(Rel fragment, long version, EpochCatalog epochCatalog) {
+  private LongRead.Slices input(Rel fragment, boolean mayLookUp, long version, EpochCatalog epochCatalog) {
     Rel.Scan scan = scanOf(fragment);
-    Optional<Probe> keys = Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard));
-    if (keys.isEmpty() && canBeSliced(fragment, epochCatalog)) {
+    Optional<Probe> keys = mayLookUp ? Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard)) : Optional.empty();
+    if (keys.isEmpty() && canBeSliced(scan, epochCatalog)) {
       return slices(scan, version, epochCatalog.catalog());
     }
     if (keys.isPresent() && flow.isLive(scan.relation())) {

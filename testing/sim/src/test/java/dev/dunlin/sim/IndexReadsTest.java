@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.core.meter.Meter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -63,6 +64,33 @@ class IndexReadsTest {
       return read.isDone();
     });
     assertThat(read.join().rows().size()).isZero();
+  }
+
+  @Test
+  void shardsListTheKeysOfOnlySomeOfManyCostlyScans() {
+    console.define(database, "CREATE TABLE t (a INT, b INT, PRIMARY KEY (a, b))");
+    console.await(console.startWrite(database, 1, "INSERT INTO t VALUES (5, 6), (5, 600)"));
+    assertThat(conditionsListed(12)).isLessThan(conditionsListed(6) * 3 / 2);
+  }
+
+  /** Listing keys asks the meter for each condition. All other work of a read has its own. */
+  private int conditionsListed(int scanCount) {
+    String list = LongStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    String select =
+        LongStream.range(0, scanCount)
+            .mapToObj(at -> "SELECT a FROM t WHERE a IN (%s) AND b IN (%s, -1 - %d)".formatted(list, list, at))
+            .collect(Collectors.joining(" UNION ALL "));
+    CompletableFuture<Database.Answer> read = console.startRead(database, select, 0);
+    int[] steps = {0};
+    Meter counting =
+        new Meter() {
+          @Override
+          public void check() {
+            steps[0]++;
+          }
+        };
+    assertThat(counting.during(() -> console.await(read)).rows().size()).isEqualTo(scanCount);
+    return steps[0];
   }
 
   @Test
