@@ -165,7 +165,12 @@ class OneOffQueriesTest {
   void whatAWindowSortsCounts() {
     Expr key = call("lpad", Casts.explicit(column(BIG, 0), Type.TEXT), integer(1000));
     Rel ranked =
-        new Rel.Rank(BIG, Rel.RankKind.ROW_NUMBER, List.of(), List.of(new SortKey(key, false, false)), Long.MAX_VALUE);
+        new Rel.Rank(
+            BIG,
+            Rel.RankKind.ROW_NUMBER,
+            List.of(),
+            List.of(new SortKey(key, false, false)),
+            Long.MAX_VALUE);
     OneOff.Source source = Plans.source(thousandRows());
     new MeterHost(new StatementMemory(600_000)) {}.during(
         () -> assertFails(() -> runMetered(ranked, source, false), SqlState.LIMIT_EXCEEDED));

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.shard;
 
-import dev.dunlin.engine.lookup.PlanningCost;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
@@ -10,6 +9,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
+import dev.dunlin.engine.lookup.PlanningCost;
 import dev.dunlin.engine.message.Allowance;
 import dev.dunlin.engine.message.ChangeRange;
 import dev.dunlin.engine.message.HotKeys;
@@ -34,9 +34,10 @@ import java.util.function.LongSupplier;
 
 /** Answers gateways' questions from one shard's state, at versions that it has finished. */
 final class Answers {
-  /** Listing keys holds up the worker, and a scan does not. So past this, a read's fragments scan. */
+  /**
+   * Listing keys holds up the worker, and a scan does not. So past this, a read's fragments scan.
+   */
   private static final long LISTING_COST_MAX = 200_000;
-
 
   private final Shard shard;
   private final KeySamples samples;
@@ -92,7 +93,8 @@ final class Answers {
     for (Rel fragment : fragments) {
       boolean mayLookUp = listingCost <= LISTING_COST_MAX;
       inputs.add(input(fragment, mayLookUp, ask.version(), epochCatalog));
-      listingCost += mayLookUp && fragments.size() > 1 ? PlanningCost.of(fragment, LISTING_COST_MAX / 2) : 0;
+      listingCost +=
+          mayLookUp && fragments.size() > 1 ? PlanningCost.of(fragment, LISTING_COST_MAX / 2) : 0;
     }
     List<RelationId> origins =
         fragments.stream()
@@ -150,9 +152,13 @@ final class Answers {
     return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kinds())));
   }
 
-  private LongRead.Slices input(Rel fragment, boolean mayLookUp, long version, EpochCatalog epochCatalog) {
+  private LongRead.Slices input(
+      Rel fragment, boolean mayLookUp, long version, EpochCatalog epochCatalog) {
     Rel.Scan scan = scanOf(fragment);
-    Optional<Probe> keys = mayLookUp ? Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard)) : Optional.empty();
+    Optional<Probe> keys =
+        mayLookUp
+            ? Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard))
+            : Optional.empty();
     if (keys.isEmpty() && canBeSliced(scan, epochCatalog)) {
       return slices(scan, version, epochCatalog.catalog());
     }

@@ -1,10 +1,10 @@
 package dev.dunlin.sim;
 
-import dev.dunlin.core.meter.Meter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
@@ -75,10 +75,12 @@ class IndexReadsTest {
 
   /** Listing keys asks the meter for each condition. All other work of a read has its own. */
   private int conditionsListed(int scanCount) {
-    String list = LongStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    String list =
+        LongStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining(","));
     String select =
         LongStream.range(0, scanCount)
-            .mapToObj(at -> "SELECT a FROM t WHERE a IN (%s) AND b IN (%s, -1 - %d)".formatted(list, list, at))
+            .mapToObj(at ->
+                "SELECT a FROM t WHERE a IN (%s) AND b IN (%s, -1 - %d)".formatted(list, list, at))
             .collect(Collectors.joining(" UNION ALL "));
     CompletableFuture<Database.Answer> read = console.startRead(database, select, 0);
     int[] steps = {0};
