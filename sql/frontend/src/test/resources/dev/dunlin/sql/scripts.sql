@@ -53,3 +53,11 @@ SELECT avg(t), sum(t), percentile_cont(0.5) WITHIN GROUP (ORDER BY t) FROM unnes
 SELECT jsonb_agg(DISTINCT d) FROM unnest('{9,10,null,NULL,[],[[]],"{}",false,9,NULL,[2],"[1,1]"}'::jsonb[]) d
 SELECT jsonb_array_length(jsonb_agg(DISTINCT d)), jsonb_agg(DISTINCT d) FILTER (WHERE false) FROM unnest('{9,9.0,[1.0],[1]}'::jsonb[]) d
 SELECT length(jsonb_agg(DISTINCT ('[' || repeat('1,', 60000) || n || ']')::jsonb)::text) FROM generate_series(1, 2) n
+SELECT y_of(id), y_of(id), sum(y_of(id)) OVER (ORDER BY y_of(id), id), generate_series(1, 2) FROM a ORDER BY y_of(id), id
+SELECT x, y_of(x), CASE WHEN x > 1 THEN y_of(x) END FROM a GROUP BY x HAVING y_of(x) IS NOT NULL ORDER BY y_of(x), x
+SELECT x, EXISTS (SELECT FROM b WHERE id = a.x), x IN (SELECT x FROM b) FROM a GROUP BY x HAVING EXISTS (SELECT FROM b WHERE id = a.x) AND x IN (SELECT x FROM b) ORDER BY 1
+SELECT id, (SELECT string_agg(n::text, '') FROM (SELECT x FROM b) k, generate_series(2, k.x * 0, -1) n WHERE k.x = a.x) FROM a ORDER BY id
+SELECT id, (SELECT string_agg(n::text, '') FROM (SELECT x FROM b) k, generate_series(2, k.x * 0, -1) n WHERE k.x < a.x) FROM a ORDER BY id
+SELECT generate_series(2, 1, -1) FROM a GROUP BY GROUPING SETS (x, x, ())
+SELECT generate_series(2, 1, -1) FROM (SELECT a.x FROM a JOIN b USING (x)) j UNION ALL SELECT 0 UNION ALL SELECT unnest('{5,4}'::int[]) FROM (SELECT 1 FROM b) k
+CREATE FUNCTION town(t TEXT) RETURNS TEXT LANGUAGE SQL AS 'SELECT t COLLATE "C"'; CREATE MATERIALIZED VIEW m9 AS SELECT town('é') n FROM a ORDER BY id; SELECT upper(n) FROM m9
