@@ -30,6 +30,7 @@ final class Workshop {
   private static final int PRICE_DIGITS_MAX = 18;
   private static final String TABLE =
       "CREATE TABLE IF NOT EXISTS items (k INT PRIMARY KEY, shop SMALLINT NOT NULL, price NUMERIC(3, 1) NOT NULL)";
+  private static final String FEES = "CREATE TABLE IF NOT EXISTS fees (id INT PRIMARY KEY, fee SMALLINT)";
 
   private final Users users;
   private final KeyedInputs inputs;
@@ -47,9 +48,9 @@ final class Workshop {
         .ifPresent(visit -> {
           Optional<Relation> table = tableIn(visit);
           ItemView view = users.pick(List.of(ItemView.values()));
-          if (table.isEmpty()) {
+          if (table.isEmpty() || visit.catalog().find("fees").isEmpty()) {
             if (definitionsUnderWay == 0) {
-              define(visit, TABLE);
+              define(visit, table.isEmpty() ? TABLE : FEES);
             }
           } else if (definitionsUnderWay < 2 && users.oneIn(4)) {
             define(
