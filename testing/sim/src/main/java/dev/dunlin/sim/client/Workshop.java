@@ -30,7 +30,8 @@ final class Workshop {
   private static final int PRICE_DIGITS_MAX = 18;
   private static final String TABLE =
       "CREATE TABLE IF NOT EXISTS items (k INT PRIMARY KEY, shop SMALLINT NOT NULL, price NUMERIC(3, 1) NOT NULL)";
-  private static final String FEES = "CREATE TABLE IF NOT EXISTS fees (id INT PRIMARY KEY, fee SMALLINT)";
+  private static final String FEES =
+      "CREATE TABLE IF NOT EXISTS fees (id INT PRIMARY KEY, fee SMALLINT)";
 
   private final Users users;
   private final KeyedInputs inputs;

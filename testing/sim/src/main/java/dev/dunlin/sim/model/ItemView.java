@@ -10,7 +10,8 @@ public enum ItemView {
   SUMS("SELECT %2$s AS a, sum(%3$s) AS b FROM %1$s GROUP BY 1"),
   COUNTS("SELECT count(%2$s) AS a, count(DISTINCT %3$s) AS b FROM %1$s"),
   /** Its other table stays empty. Unlike a join of a table with itself, this one is shared. */
-  NET("SELECT %2$s - coalesce(fee, 0) AS a, %3$s - coalesce(fee, 1) AS b FROM %1$s LEFT JOIN fees ON id = %2$s"),
+  NET(
+      "SELECT %2$s - coalesce(fee, 0) AS a, %3$s - coalesce(fee, 1) AS b FROM %1$s LEFT JOIN fees ON id = %2$s"),
   PAIRS("SELECT r.%2$s AS a, l.%3$s + r.%3$s AS b FROM %1$s l JOIN %1$s r ON r.k = l.%2$s");
 
   private final String select;
@@ -45,7 +46,10 @@ public enum ItemView {
               Row.of(
                   items.stream().filter(item -> item.has(1)).count(),
                   items.stream().map(item -> item.get(2)).distinct().count()));
-      case NET -> items.stream().map(item -> Row.of(item.get(1), item.number(2).subtract(BigDecimal.ONE))).toList();
+      case NET ->
+          items.stream()
+              .map(item -> Row.of(item.get(1), item.number(2).subtract(BigDecimal.ONE)))
+              .toList();
       case PAIRS ->
           items.stream()
               .flatMap(left ->
