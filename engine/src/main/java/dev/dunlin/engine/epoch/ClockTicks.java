@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import dev.dunlin.plan.Level;
 
 /**
  * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time
- * follows the {@link AgreedTime}, so no minority can move it.
+ * follows the {@link AgreedTime}, so no minority can move it. It falls only when a majority says
+ * that it is far in the future.
  *
  * <p>The clock stands still while no view reads it. So the first definition that does is held back
  * until the clock is right again, and no version of a view has a time from long ago. A gateway
@@ -29,6 +31,9 @@ final class ClockTicks {
   record Held(ShardId shard, Bytes command) {}
 
   private static final long LAG_MICROS_MAX = 2 * Timestamps.SECOND;
+
+  /** A time that is no further ahead waits for the true time. */
+  private static final long LEAD_MICROS_MAX = 60 * Timestamps.SECOND;
 
   private final CatalogHistory catalogHistory;
   private final boolean ownsFirstShard;
@@ -71,10 +76,10 @@ final class ClockTicks {
     return all;
   }
 
-  /** Whether this node has a later time to log, so that epochs should not idle. */
+  /** Whether this node has another time to log, so that epochs should not idle. */
   boolean isDue() {
-    return target() > catalogHistory.epochCatalog().clock().micros()
-        && (!held.isEmpty() || (ownsFirstShard && isWanted()));
+    return (target() > loggedMicros() || isFarAhead())
+        && (!held.isEmpty() || ((ownsFirstShard || knowsBetter()) && isWanted()));
   }
 
   /** The notice to log in the current epoch, which is about to close. It comes only once. */
@@ -86,7 +91,7 @@ final class ClockTicks {
       return Optional.empty();
     }
     lastLoggedEpoch = epoch;
-    return Optional.of(new Command.Clock(target()).encode());
+    return Optional.of(new Command.Clock(target(), isFarAhead()).encode());
   }
 
   private long target() {
@@ -94,8 +99,27 @@ final class ClockTicks {
   }
 
   private boolean isRight() {
+    return !heard.isInDoubt() && !lags() && !isFarAhead();
+  }
+
+  /** The first shard's owner cannot count on from an agreement that was before its start. */
+  private boolean knowsBetter() {
+    return reachedMicros > heard.earliestMicros() && lags();
+  }
+
+  private boolean lags() {
+    return loggedMicros() < target() - LAG_MICROS_MAX;
+  }
+
+  private boolean isFarAhead() {
     return !heard.isInDoubt()
-        && catalogHistory.epochCatalog().clock().micros() >= target() - LAG_MICROS_MAX;
+        && target() > 0
+        && loggedMicros() - LEAD_MICROS_MAX > heard.latestMicros()
+        && catalogHistory.epochCatalog().catalog().level().isAtLeast(Level.V8);
+  }
+
+  private long loggedMicros() {
+    return catalogHistory.epochCatalog().clock().micros();
   }
 
   @SuppressWarnings(

@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import dev.dunlin.expr.Ops;
+import java.util.stream.IntStream;
 
 /**
  * Finds the {@link GroupWindow windows} of a view, from its query as it was written. So no rewrite,
@@ -144,6 +146,11 @@ public final class WindowFinder {
       case Rel.Project project -> through(project.columns(), inputs.getFirst());
       case Rel.Aggregate groups -> through(groups.keys(), groupedRows(groups, inputs.getFirst()));
       case Rel.AsOf _ -> joined(inputs.getFirst(), 0, inputs.getLast());
+      case Rel.Join join when isSetOperation(join) ->
+          matched(
+              join.kind(),
+              unnumbered(join.left(), inputs.getFirst()),
+              unnumbered(join.right(), inputs.getLast()));
       case Rel.Join join ->
           Lists.concat(
               joined(inputs.getFirst(), 0, inputs.getLast()),
@@ -190,6 +197,40 @@ public final class WindowFinder {
     return side.times().stream()
         .map(each -> each.at(offset + each.key()).joinedTo(other.tables()))
         .toList();
+  }
+
+  /** Whether it matches whole rows, column by column, as EXCEPT and INTERSECT do. */
+  private static boolean isSetOperation(Rel.Join join) {
+    List<Expr> left = Ops.identity(join.left().types());
+    List<Expr> right = Ops.identity(join.right().types());
+    return (join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI)
+        && left.size() == right.size()
+        && left.size() == join.keys().size()
+        && IntStream.range(0, left.size())
+            .filter(at ->
+                TimeBounds.isTime(left.get(at).type()) || TimeBounds.isTime(right.get(at).type()))
+            .allMatch(at -> join.keys().contains(new Rel.JoinKey(left.get(at), right.get(at), true)));
+  }
+
+  /** With ALL, equal rows are numbered first. Such a number depends on no row of another time. */
+  private Found unnumbered(Rel side, Found found) {
+    return side instanceof Rel.Rank rank
+            && rank.order().isEmpty()
+            && Ops.identity(rank.input().types()).stream()
+                .filter(column -> TimeBounds.isTime(column.type()))
+                .allMatch(rank.partition()::contains)
+        ? requireNonNull(ranked.get(rank))
+        : found;
+  }
+
+  /** A time that both sides compute alike is matched only by rows that leave together with it. */
+  private static List<GroupWindow> matched(Rel.JoinKind kind, Found left, Found right) {
+    Stream<GroupWindow> ofOneSide =
+        Stream.concat(
+                joined(left, 0, right).stream(),
+                kind == Rel.JoinKind.SEMI ? joined(right, 0, left).stream() : Stream.empty())
+            .filter(each -> !each.joinedTables().contains(each.table()));
+    return Stream.concat(common(List.of(left, right)).stream(), ofOneSide).distinct().toList();
   }
 
   /** The columns that all inputs of a union compute from one table's time, and in one way. */

@@ -62,6 +62,7 @@ class ShortWindowsTest {
         "SELECT @day, count(*) FROM pay WHERE (SELECT count(*) FROM fees WHERE since <= at) > 1 GROUP BY 1",
         "SELECT date_trunc('week', at AT TIME ZONE 'Europe/Paris' AT TIME ZONE 'America/New_York'), count(*) FROM pay GROUP BY 1",
         "SELECT date_trunc('week', at + INTERVAL '1 month'), count(*) FROM pay GROUP BY 1",
+        "SELECT date_trunc('week', at::timestamp(0)), count(*) FROM pay GROUP BY 1",
         "SELECT date_trunc('day', date_bin('23 hours', at, '2000-01-01')), count(*) FROM pay GROUP BY 1"
       })
   void aWindowKeepsItsTotalWhileAnyOfItsRowsIsWithinTheRetention(String query) {
@@ -100,6 +101,41 @@ class ShortWindowsTest {
     define("ALTER TABLE pay SET (retention = '28 days')");
     console.scheduler.runFor(15 * SECOND);
     assertThat(rows("TABLE v")).isSubsetOf(first).hasSizeLessThan(first.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXCEPT", "INTERSECT", "EXCEPT ALL", "INTERSECT ALL"})
+  void aWindowOverASetOperationLeavesWhole(String operation) {
+    pay(720, 800);
+    List<String> queries =
+        List.of(
+            "SELECT k, count(*) FROM (SELECT @day k, id FROM pay %s SELECT @day, id FROM pay WHERE shop = 0) p GROUP BY 1",
+            "SELECT @day, count(*) FROM (SELECT at, id::float FROM pay %s SELECT at, id FROM pay WHERE shop = 0) p GROUP BY 1",
+            "SELECT @day, count(*) FROM (TABLE pay %s SELECT * FROM pay WHERE shop = 0 EXCEPT ALL SELECT 1, * FROM fees) p GROUP BY 1");
+    for (String query : queries) {
+      define(
+          "CREATE MATERIALIZED VIEW v%d AS %s"
+              .formatted(queries.indexOf(query), query.formatted(operation)));
+    }
+    List<Row> whole = rows("SELECT @day, count(*) / 2 FROM pay WHERE id < 732 GROUP BY 1");
+    retain();
+
+    for (int view = 0; view < queries.size(); view++) {
+      assertThat(rows("TABLE v" + view)).containsExactlyInAnyOrderElementsOf(whole);
+    }
+  }
+
+  @Test
+  void aWindowOfAStrictFunctionLeavesWholeAndItsNullGroupShrinks() {
+    pay(720, 800);
+    define(
+        "CREATE FUNCTION day_of(at TIMESTAMPTZ, n INT) RETURNS TIMESTAMPTZ LANGUAGE sql STRICT RETURN @day");
+    String query = "SELECT day_of(at, nullif(shop, 0)), count(*) FROM pay %s GROUP BY 1";
+    define("CREATE MATERIALIZED VIEW v AS " + query.formatted(""));
+    retain();
+
+    assertThat(rows("TABLE pay")).hasSize(744);
+    assertEqual("TABLE v", query.formatted("WHERE id < 732 OR shop = 0"));
   }
 
   @Test

@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * @param keepsOrder whether each step since the value that it was derived from keeps unequal times
  *     apart, and in their order
  * @param mayRepeat whether it goes back by an hour when a zone's clocks do
- * @param isLoose whether a step can swap two times, so that the two bounds are at times too wide
+ * @param isLoose whether its groups need retractions even so, since a step can swap two times, join
+ *     them with no window, or give NULL for any of them
  */
 public record EventTime(
     Expr highest,
@@ -106,6 +107,10 @@ public record EventTime(
           .map(time -> time.inWindow(call))
           .filter(EventTime::isSmall);
     }
+    if (isNullGuard(call)) {
+      return through(arguments.get(1), column).map(EventTime::loose);
+    }
+
     List<Expr> varying =
         arguments.stream().filter(each -> !(each instanceof Expr.Literal)).toList();
     return varying.size() == 1
@@ -217,6 +222,7 @@ public record EventTime(
     }
     return switch (call.function()) {
       case Ops.MASKED -> Optional.of(this);
+      case PlanFunctions.ROUND_TIME -> Optional.of(rounded(call, 0).loose());
       case "date_trunc", ZonedFunctions.TRUNCATE ->
           Optional.ofNullable(TimeFunctions.constantField(call.arguments()))
               .map(unit -> unit.micros() + unit.months() * MONTH_MICROS)
@@ -313,6 +319,27 @@ public record EventTime(
 
   private EventTime rounded(Expr high, Expr low, long micros) {
     return new EventTime(high, low, Math.max(windowMicros, micros), false, mayRepeat, isLoose);
+  }
+
+  private EventTime loose() {
+    return new EventTime(highest, lowest, windowMicros, false, mayRepeat, true);
+  }
+
+  /** Whether it gives a value unless some others are NULL, as a strict function does. */
+  private static boolean isNullGuard(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    return call.function().equals(Ops.CASE)
+        && arguments.size() > 1
+        && call.equals(Ops.onlyIf(arguments.getFirst(), arguments.get(1)))
+        && Ops.conjuncts(arguments.getFirst()).stream()
+            .allMatch(test -> test instanceof Expr.Literal || isNotNullTest(test));
+  }
+
+  private static boolean isNotNullTest(Expr test) {
+    return test instanceof Expr.Call not
+        && not.function().equals(Ops.NOT)
+        && not.arguments().getFirst() instanceof Expr.Call inner
+        && inner.function().equals(Ops.IS_NULL);
   }
 
   private boolean isSmall() {
