@@ -12,8 +12,11 @@ import java.util.OptionalLong;
  * @param retentionMicros the retention under which it got there, which may have grown since
  * @param startMicros all rows before it have passed the retention. Those from the horizon on stay
  *     only for the sake of short windows
+ * @param leftMicros an earlier release has dropped the short windows that start before it, and
+ *     their first rows. Like the other times, it is the least long if there is none
  */
-public record TableHorizon(long micros, long cutoffMicros, long retentionMicros, long startMicros) {
+public record TableHorizon(
+    long micros, long cutoffMicros, long retentionMicros, long startMicros, long leftMicros) {
   /**
    * The least value of a time or a window that stays, or the least long. A short window leaves once
    * it starts before the horizon and all its rows have passed the retention. The horizon sees to it
@@ -25,13 +28,20 @@ public record TableHorizon(long micros, long cutoffMicros, long retentionMicros,
     if (!GroupWindow.isShort(time, retentionMicros)) {
       return Long.MIN_VALUE;
     }
-    boolean isWindow = time.spanMicros() > 0;
-    OptionalLong highest = time.highestBefore(isWindow ? micros : cutoffMicros);
-    if (highest.isEmpty()) {
-      return Long.MIN_VALUE;
+    if (time.spanMicros() == 0) {
+      return firstAfterRowsBefore(cutoffMicros, time);
     }
-    return Math.min(
-        highest.getAsLong() + 1,
-        isWindow ? time.lowestFrom(startMicros).orElse(Long.MAX_VALUE) : Long.MAX_VALUE);
+    long whole = firstAfterRowsBefore(micros, time);
+    return Math.max(
+        firstAfterRowsBefore(leftMicros, time),
+        whole == Long.MIN_VALUE
+            ? whole
+            : Math.min(whole, time.lowestFrom(startMicros).orElse(Long.MAX_VALUE)));
+  }
+
+  private static long firstAfterRowsBefore(long bound, EventTime time) {
+    OptionalLong highest =
+        bound == Long.MIN_VALUE ? OptionalLong.empty() : time.highestBefore(bound);
+    return highest.isEmpty() ? Long.MIN_VALUE : highest.getAsLong() + 1;
   }
 }

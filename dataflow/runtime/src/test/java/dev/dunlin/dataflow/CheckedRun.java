@@ -64,7 +64,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   private long retentionMicros;
   private TableHorizon horizon =
-      new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0, Long.MIN_VALUE);
+      new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE);
   private boolean slow;
   private boolean followsAll;
   private boolean finishing;
@@ -211,7 +211,7 @@ final class CheckedRun implements FakeCluster.Observer {
 
   /** Moves a table's horizon in the next epoch, past these rows. */
   void expire(RelationId table, long to, Batch rows) {
-    horizon = new TableHorizon(to, to, retentionMicros, to + retentionMicros / 4);
+    horizon = new TableHorizon(to, to, retentionMicros, to + retentionMicros / 4, Long.MIN_VALUE);
     cluster.expire(table, horizon, rows);
     contents.computeIfPresent(
         table,

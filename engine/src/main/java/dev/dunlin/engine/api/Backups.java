@@ -8,6 +8,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.plan.SavedCatalog;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,8 @@ public interface Backups {
   /** Saves a block. Loading one twice changes nothing. */
   CompletableFuture<Boolean> load(long backup, BackupBlock block);
 
-  CompletableFuture<Database.Defined> finishRestore(long backup, SavedCatalog catalog);
+  CompletableFuture<Database.Defined> finishRestore(
+      long backup, SavedCatalog catalog, Instant takenAt);
 
   /** How many views are yet to be built again. */
   int viewsToBuild();

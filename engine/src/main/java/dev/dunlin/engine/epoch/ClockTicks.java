@@ -10,12 +10,12 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.VersionClock;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Level;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import dev.dunlin.plan.Level;
 
 /**
  * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time

@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.resident.LocalShards;
@@ -17,6 +18,7 @@ import dev.dunlin.engine.rules.ShortWindows;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.TableOptions;
 import java.util.ArrayList;
@@ -123,7 +125,10 @@ final class HorizonSteps {
    */
   void heard(Map<RelationId, Limit> limits, CatalogVersion before, ClusterTime time) {
     toLog.clear();
-    if (ownsFirstShard && !time.equals(ClusterTime.UNKNOWN)) {
+    if (ownsFirstShard
+        && !time.equals(ClusterTime.UNKNOWN)
+        && !limits.isEmpty()
+        && knowsAllWindows()) {
       limits.forEach((table, limit) ->
           recordFor(table, limit, before, time).ifPresent(step -> toLog.add(step.encode())));
     }
@@ -174,8 +179,32 @@ final class HorizonSteps {
       }
     }
     long start = Math.max(lastStart, Math.min(passed, windows.endAfter(next)));
+    long left =
+        horizons
+            .lastRecordOf(table)
+            .map(Command.Horizon::leftMicros)
+            .orElse(Command.Horizon.NO_TIME);
     return Optional.of(
-        new Command.Horizon(table, next, retention.micros(), time, limit.isCrowded(), start));
+        new Command.Horizon(
+            table,
+            next,
+            retention.micros(),
+            time,
+            limit.isCrowded(),
+            start,
+            next < left ? left : Command.Horizon.NO_TIME));
+  }
+
+  /** An earlier release's view names its windows only once it has been bound again. */
+  private boolean knowsAllWindows() {
+    EpochCatalog now = catalogHistory.epochCatalog();
+    return now.catalog().level().isAtLeast(Level.V8)
+        && now.catalog().relations().stream()
+            .noneMatch(relation ->
+                relation instanceof Relation.View view
+                    && view.planVersion() < Relation.View.PLAN_VERSION
+                    && now.plan().suspension(view.id()).filter(Suspension::isPassing).isPresent()
+                    && now.building().stream().noneMatch(change -> change.replaces(view.id())));
   }
 
   /** The first epoch of a table's newest staging table, or 0. */

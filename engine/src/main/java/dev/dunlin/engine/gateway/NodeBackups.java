@@ -10,11 +10,14 @@ import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.resident.Archive;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.RestoreStep;
 import dev.dunlin.plan.SavedCatalog;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The {@link Backups} of one node. It brings each call to the thread that serves it. */
@@ -103,8 +106,19 @@ final class NodeBackups implements Backups {
   }
 
   @Override
-  public CompletableFuture<Database.Defined> finishRestore(long backup, SavedCatalog catalog) {
-    return define(CompletableFuture.completedFuture(new RestoreStep.Finish(backup, catalog)));
+  public CompletableFuture<Database.Defined> finishRestore(
+      long backup, SavedCatalog catalog, Instant takenAt) {
+    // Only a backup with no horizons needs its time. One machine's clock gave that, and may be
+    // fast.
+    LongSupplier takenMicros =
+        () ->
+            catalog.level().isAtLeast(Level.V8)
+                ? 0
+                : Math.min(takenAt.toEpochMilli() * 1000, database.nowMicros());
+    return define(
+        CompletableFuture.supplyAsync(
+            () -> new RestoreStep.Finish(backup, catalog, takenMicros.getAsLong()),
+            gatewayContext.eventLoop));
   }
 
   @Override

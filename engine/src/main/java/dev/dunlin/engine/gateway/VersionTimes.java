@@ -33,6 +33,7 @@ record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog c
               horizons
                   .at(new RelationId(table), epoch)
                   .map(horizon -> isStart ? horizon.startMicros() : horizon.micros())
+                  .filter(micros -> micros != Long.MIN_VALUE)
                   .orElse(null));
       default -> leaf;
     };

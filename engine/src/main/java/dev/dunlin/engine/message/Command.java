@@ -417,11 +417,14 @@ public sealed interface Command {
   /**
    * A table's rows from before a time expire in the next epoch, if that is set aside for expiry.
    *
+   * @param micros {@link #NO_TIME} after the restore of a backup that had no horizon
    * @param now dates their tombstones
    * @param isDraining whether the rows of the last microsecond before it are too many for one
    *     version. Their windows leave now, sweeps then take the rows, and a later step ends that
    * @param startMicros the rows before it have passed the retention. It is after the horizon if
    *     views have short windows
+   * @param leftMicros format 7 has dropped the short windows that start before it, whether they had
+   *     ended or not. It is {@link #NO_TIME} once no such window can be left
    */
   record Horizon(
       RelationId table,
@@ -429,8 +432,11 @@ public sealed interface Command {
       long retentionMicros,
       ClusterTime now,
       boolean isDraining,
-      long startMicros)
+      long startMicros,
+      long leftMicros)
       implements ControlRecord {
+    public static final long NO_TIME = Long.MIN_VALUE;
+
     /** The stores hide the rows before this time. */
     public long cutoffMicros() {
       return isDraining ? micros - 1 : micros;

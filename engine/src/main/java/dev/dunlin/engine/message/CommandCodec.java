@@ -141,7 +141,8 @@ final class CommandCodec {
       case Cut _ -> out.writeByte(Command.CUT);
       case CatalogSnapshot _ -> out.writeByte(Command.RECAP);
       case Horizon horizon -> {
-        boolean isBehind = horizon.micros() != horizon.startMicros();
+        boolean isBehind =
+            horizon.micros() != horizon.startMicros() || horizon.micros() != horizon.leftMicros();
         horizon.table().write(out.writeByte(isBehind ? Command.HORIZON_BEHIND : Command.HORIZON));
         out.writeLong(horizon.micros())
             .writeLong(horizon.retentionMicros())
@@ -149,11 +150,13 @@ final class CommandCodec {
             .writeLong(horizon.now().latestMicros())
             .writeBoolean(horizon.isDraining());
         if (isBehind) {
-          out.writeLong(horizon.startMicros());
+          out.writeLong(horizon.startMicros()).writeLong(horizon.leftMicros());
         }
       }
       case RestartHorizon restart -> restart.table().write(out.writeByte(Command.RESTART_HORIZON));
-      case Clock clock -> out.writeByte(clock.isCorrection() ? Command.CLOCK_CORRECTION : Command.CLOCK).writeLong(clock.micros());
+      case Clock clock ->
+          out.writeByte(clock.isCorrection() ? Command.CLOCK_CORRECTION : Command.CLOCK)
+              .writeLong(clock.micros());
       case Settle settle ->
           out.writeByte(Command.SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
       case Upgrade upgrade -> upgrade.level().write(out.writeByte(Command.UPGRADE));
@@ -322,6 +325,7 @@ final class CommandCodec {
         in.readLong(),
         new ClusterTime(in.readLong(), in.readLong()),
         in.readBoolean(),
+        isBehind ? in.readLong() : micros,
         isBehind ? in.readLong() : micros);
   }
 }

@@ -473,8 +473,8 @@ public final class CatalogStateMachine {
     } else if (definition instanceof Definition.Restore(RestoreStep step)) {
       Authorship.check(definition, author, catalog);
       catalog = Restores.apply(step, catalog, planner, version);
-      if (step instanceof RestoreStep.Finish) {
-        restoredHorizons.addAll(Restores.horizonsIn(step.catalog()));
+      if (step instanceof RestoreStep.Finish finish) {
+        restoredHorizons.addAll(Restores.horizonsAfter(finish));
         listener.forgetThrough(version);
         if (catalog.level().isAtLeast(Level.V8)) {
           restored = step.catalog().oldWrites();

@@ -42,11 +42,17 @@ public final class Horizons {
     this.byTable = byTable;
     byTable.forEach((table, entry) -> {
       Command.Horizon step = entry.step();
-      times.put(table, step.micros());
+      if (step.micros() != Command.Horizon.NO_TIME) {
+        times.put(table, step.micros());
+      }
       forViews.put(
           table,
           new TableHorizon(
-              step.micros(), step.cutoffMicros(), step.retentionMicros(), step.startMicros()));
+              step.micros(),
+              step.cutoffMicros(),
+              step.retentionMicros(),
+              step.startMicros(),
+              step.leftMicros()));
     });
   }
 
@@ -70,8 +76,12 @@ public final class Horizons {
   /** Whether a horizon lags so far that it is to move even if no row is due. */
   public boolean isStale(RelationId table, TableOptions.Retention retention, long nowMicros) {
     return times.getOrDefault(table, Long.MIN_VALUE)
-        < roughTarget(table, retention, nowMicros)
-            - Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
+        < roughTarget(table, retention, nowMicros) - slackMicros(retention);
+  }
+
+  /** How far a horizon may be from where the clock would have it. */
+  static long slackMicros(TableOptions.Retention retention) {
+    return Math.min(IDLE_LAG_MICROS_MAX, retention.micros() / IDLE_LAG_PART);
   }
 
   /** Not to be changed. */
@@ -97,6 +107,11 @@ public final class Horizons {
   }
 
   public Optional<Command.Horizon> lastStepOf(RelationId table) {
+    return lastRecordOf(table).filter(_ -> times.containsKey(table));
+  }
+
+  /** It may only say which windows have left. */
+  public Optional<Command.Horizon> lastRecordOf(RelationId table) {
     return Optional.ofNullable(byTable.get(table)).map(Entry::step);
   }
 

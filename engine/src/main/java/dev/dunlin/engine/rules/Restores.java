@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
@@ -14,6 +15,7 @@ import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RestoreStep;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
@@ -51,7 +53,7 @@ public final class Restores {
         catalog.access().keeping(name -> catalog.find(name).isPresent()).undated(),
         catalog.connectors(),
         relations.stream()
-            .flatMap(relation -> epochCatalog.horizons().lastStepOf(relation.id()).stream())
+            .flatMap(relation -> epochCatalog.horizons().lastRecordOf(relation.id()).stream())
             .map(step -> new Bytes(step.encode()))
             .toList(),
         epochCatalog.upgraded() > 0 && epochCatalog.restored() == SavedCatalog.OldWrites.NONE
@@ -60,10 +62,29 @@ public final class Restores {
   }
 
   /** Without them, a window that has left would come back with a part of its total. */
-  static List<Command.Horizon> horizonsIn(SavedCatalog saved) {
-    return saved.horizons().stream()
+  static List<Command.Horizon> horizonsAfter(RestoreStep.Finish finish) {
+    if (finish.takenMicros() != 0) {
+      return finish.catalog().tables().stream()
+          .flatMap(table ->
+              table
+                  .options()
+                  .retention()
+                  .map(kept -> leftWindows(table.id(), kept, finish.takenMicros()))
+                  .stream())
+          .toList();
+    }
+    return finish.catalog().horizons().stream()
         .map(step -> (Command.Horizon) Command.decode(step.array()))
         .toList();
+  }
+
+  /** Format 7 saved no horizon, but had it where the clock said. This estimate expires no row. */
+  private static Command.Horizon leftWindows(
+      RelationId table, TableOptions.Retention kept, long takenMicros) {
+    long none = Command.Horizon.NO_TIME;
+    // The checkpoint came a little after the backup's start.
+    long left = kept.horizon(takenMicros) + Horizons.slackMicros(kept);
+    return new Command.Horizon(table, none, kept.micros(), ClusterTime.UNKNOWN, false, none, left);
   }
 
   /** Gives the catalog from {@code epoch} on. Throws an error for the client. */

@@ -52,7 +52,10 @@ class HorizonPaceTest {
     while (expired < wideCount && epoch < 200) {
       long to = Math.min(plan().limit(), NOW - SECOND);
       table.enter(
-          ++epoch, Optional.of(new Command.Horizon(DECLARED.id(), to, SECOND, TIME, false, to)));
+          ++epoch,
+          Optional.of(
+              new Command.Horizon(
+                  DECLARED.id(), to, SECOND, TIME, false, to, Command.Horizon.NO_TIME)));
       long passed = Math.clamp(to, 0, wideCount) - expired;
       assertThat(passed * width).isLessThan(8 << 20);
       expired += passed;

@@ -162,7 +162,9 @@ class TombstonesTest {
         table.definition().options().retention().orElseThrow().horizon(now.earliestMicros());
     table.enter(
         ++epoch,
-        Optional.of(new Command.Horizon(DECLARED.id(), horizon, RETENTION, now, false, horizon)));
+        Optional.of(
+            new Command.Horizon(
+                DECLARED.id(), horizon, RETENTION, now, false, horizon, Command.Horizon.NO_TIME)));
     table.expire(
         epoch,
         new Slice.OnArc(DECLARED.id(), true, Arc.WHOLE),

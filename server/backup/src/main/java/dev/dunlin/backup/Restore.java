@@ -7,6 +7,7 @@ import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.serve.direct.BackupCall;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +91,9 @@ public final class Restore {
 
   private void finish(SavedCatalog catalog) throws InterruptedException {
     try {
-      var _ = members.call(BackupCall.finishRestore(backup, catalog));
+      var _ =
+          members.call(
+              BackupCall.finishRestore(backup, catalog, Instant.parse(manifest.startedAt())));
     } catch (SqlException error) {
       // Only its finish ends a restore, so a try whose answer was lost has done that.
       if (!error.state().equals(RestoreMarker.WRONG_STATE)) {

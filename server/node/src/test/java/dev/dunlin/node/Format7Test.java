@@ -87,6 +87,22 @@ final class Format7Test {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWindowThatHasLeftStaysAway(boolean isInterrupted) throws Exception {
+    ReleasedFolders.unzip("format-7/left-window.zip", directory);
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-7-window");
+        TestCluster cluster =
+            ReleasedFolders.upgrade(directory, Address.loopbackRange(11_481, 3), isInterrupted);
+        Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      assertThat(rows(sql, "SELECT count FROM decades")).containsExactly("3");
+      sql.execute("BEGIN");
+      sql.execute("DELETE FROM pay WHERE id = 5");
+      assertThat(rows(sql, "SELECT count FROM decades")).containsExactly("2");
+    }
+  }
+
   private static void repeatNamedWrites(Statement sql, String schema) throws SQLException {
     sql.execute("SET write_id = '%s:1'".formatted(schema));
     assertThat(

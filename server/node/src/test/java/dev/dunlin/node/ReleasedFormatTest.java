@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +110,7 @@ final class ReleasedFormatTest {
       }
     }
     assertThat(left).isEmpty();
-    target.finishRestore(id, catalog).join();
+    target.finishRestore(id, catalog, Instant.now()).join();
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.function.EventTime;
 import java.util.ArrayDeque;
@@ -19,9 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import dev.dunlin.expr.Ops;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the {@link GroupWindow windows} of a view, from its query as it was written. So no rewrite,
@@ -209,7 +209,8 @@ public final class WindowFinder {
         && IntStream.range(0, left.size())
             .filter(at ->
                 TimeBounds.isTime(left.get(at).type()) || TimeBounds.isTime(right.get(at).type()))
-            .allMatch(at -> join.keys().contains(new Rel.JoinKey(left.get(at), right.get(at), true)));
+            .allMatch(
+                at -> join.keys().contains(new Rel.JoinKey(left.get(at), right.get(at), true)));
   }
 
   /** With ALL, equal rows are numbered first. Such a number depends on no row of another time. */

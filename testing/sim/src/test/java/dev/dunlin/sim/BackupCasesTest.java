@@ -19,6 +19,7 @@ import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SavedCatalog;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -179,8 +181,7 @@ class BackupCasesTest {
     assertThat(restored.countRows(there, "SELECT k FROM brief")).isOne();
   }
 
-  @Test
-  void aWindowThatHasLeftStaysAwayAfterARestore() {
+  private void letADayLeave() {
     original.define(database, "CREATE TABLE clicks (k INT PRIMARY KEY, at TIMESTAMP)");
     original.define(
         database,
@@ -191,6 +192,25 @@ class BackupCasesTest {
         "INSERT INTO clicks VALUES (1, '2026-12-30 01:00'), (2, '2026-12-30 23:00'), (3, '2027-01-04')");
     original.define(database, "ALTER TABLE clicks SET (event_time = 'at', retention = '4 days')");
     original.scheduler.runFor(15_000_000);
+  }
+
+  @Test
+  void aWindowThatHasLeftStaysAwayThoughTheBackupHasNoHorizon() {
+    letADayLeave();
+    // Format 7 kept no row past the retention, so it had dropped this day too.
+    original.write(database, 2, "UPDATE clicks SET at = '2026-12-31 23:00' WHERE k = 2");
+
+    Console restored = copy(original, 3, BackupCasesTest::asFormat7);
+    for (Console each : List.of(restored, copy(restored, 3))) {
+      each.scheduler.runFor(15_000_000);
+      assertThat(each.countRows(databaseOf(each), "TABLE clicks")).isEqualTo(2);
+      assertThat(each.countRows(databaseOf(each), "TABLE daily")).isOne();
+    }
+  }
+
+  @Test
+  void aWindowThatHasLeftStaysAwayAfterARestore() {
+    letADayLeave();
     original.define(database, "ALTER TABLE clicks SET (retention = '40 days')");
 
     Console restored = copy(original, 3);
@@ -219,9 +239,26 @@ class BackupCasesTest {
         .isEqualTo(SqlState.VERSION_TOO_OLD);
   }
 
+  private static SavedCatalog asFormat7(SavedCatalog saved) {
+    return new SavedCatalog(
+        Level.V7,
+        saved.lastNumber(),
+        saved.relations(),
+        saved.suspensions(),
+        saved.access(),
+        saved.connectors(),
+        List.of(),
+        SavedCatalog.OldWrites.UNKNOWN);
+  }
+
   private static Console copy(Console from, int nodes) {
+    return copy(from, nodes, UnaryOperator.identity());
+  }
+
+  private static Console copy(Console from, int nodes, UnaryOperator<SavedCatalog> saving) {
     Backups.Checkpoint checkpoint = from.await(databaseOf(from).backups().checkpoint());
-    SavedCatalog catalog = SavedCatalog.read(new WireReader(checkpoint.catalog().array()));
+    SavedCatalog catalog =
+        saving.apply(SavedCatalog.read(new WireReader(checkpoint.catalog().array())));
     Console to = start(nodes);
     Backups target = databaseOf(to).backups();
     to.await(target.beginRestore(BACKUP, catalog, checkpoint.version()));
@@ -239,7 +276,7 @@ class BackupCasesTest {
       }
     }
     assertThat(left).isEmpty();
-    to.await(target.finishRestore(BACKUP, catalog));
+    to.await(target.finishRestore(BACKUP, catalog, from.cluster.calendar()));
     return to;
   }
 

@@ -23,6 +23,7 @@ import dev.dunlin.sim.fault.Faults;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.NodeProcess;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -179,7 +180,7 @@ class BackupRestoreTest {
         cluster,
         node ->
             node.backups()
-                .finishRestore(BACKUP, saved.catalog())
+                .finishRestore(BACKUP, saved.catalog(), Instant.EPOCH)
                 .thenApply(_ -> true)
                 .exceptionallyCompose(BackupRestoreTest::passIfFinished));
 

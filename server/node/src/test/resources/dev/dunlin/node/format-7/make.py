@@ -33,6 +33,7 @@ from rig.postgres import Postgres  # noqa: E402
 PORT = 24481
 FORMAT_6_PORT = 24461
 SINKS_PORT = 21481
+WINDOW_PORT = 11481
 OPTIONS = ("--shards-per-node", "3", "--remember-writes", "87600h")
 ENDLESS_BUILDS = ("--build-slices", "100000")
 RELATIONS = """
@@ -165,9 +166,26 @@ def make_sinks(launcher):
         save(HERE / "sinks", cluster)
 
 
+def make_left_window(launcher):
+    """The horizon stands early in a window of ten years, which has left its view. The table has its later rows."""
+    with cluster_of(launcher, WINDOW_PORT) as cluster:
+        cluster.found(3, *OPTIONS)
+        decade = "date_bin('3650 days', at, timestamptz '1966-01-01')"
+        cluster.must("CREATE TABLE pay (id INT PRIMARY KEY, at TIMESTAMPTZ)")
+        cluster.must(f"CREATE MATERIALIZED VIEW decades AS SELECT {decade}, count(*) FROM pay GROUP BY 1")
+        cluster.must("INSERT INTO pay VALUES (1, '1966-02-01'), (2, '1975-12-01')")
+        cluster.must("INSERT INTO pay SELECT i, '2020-01-01' FROM generate_series(3, 5) i")
+        cluster.must("ALTER TABLE pay SET (event_time = 'at', retention = '60 years')")
+        await_true(cluster, "SELECT count(*) = 4 FROM pay")
+        assert cluster.must("SELECT count FROM decades") == [(3,)]
+        kill_all(cluster)
+        save(HERE / "left-window", cluster)
+
+
 def main(launcher):
     makers = {"every-kind": make_every_kind, "unfinished": make_unfinished, "from-format-6": make_upgraded}
     makers["sinks"] = make_sinks
+    makers["left-window"] = make_left_window
     for name, make in makers.items():
         if not (HERE / f"{name}.zip").exists():
             make(launcher)

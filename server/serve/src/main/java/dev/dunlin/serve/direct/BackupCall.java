@@ -11,6 +11,7 @@ import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.serve.kafka.Progress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -98,9 +99,13 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
   }
 
   /** Gives the first version that has the restored tables. */
-  public static BackupCall<Long> finishRestore(long backup, SavedCatalog catalog) {
+  public static BackupCall<Long> finishRestore(long backup, SavedCatalog catalog, Instant takenAt) {
     return new BackupCall<>(
-        out -> catalog.write(out.writeByte('F').writeLong(backup)), WireReader::readLong);
+        out -> {
+          catalog.write(out.writeByte('F').writeLong(backup));
+          out.writeLong(takenAt.toEpochMilli());
+        },
+        WireReader::readLong);
   }
 
   public static BackupCall<ViewsLeft> viewsToBuild() {
@@ -141,7 +146,8 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
       case 'L' -> answering(backups.load(in.readLong(), BackupBlock.read(in)), (_, _) -> {});
       case 'F' ->
           answering(
-              backups.finishRestore(in.readLong(), SavedCatalog.read(in)),
+              backups.finishRestore(
+                  in.readLong(), SavedCatalog.read(in), Instant.ofEpochMilli(in.readLong())),
               BackupCall::writeVersion);
       case 'V' ->
           answering(
