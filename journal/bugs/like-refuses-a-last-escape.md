@@ -11,3 +11,5 @@ Found by an independent tester (a model) of the clients.
 **Test.** `scripts.sql`, which was seen to fail, `errors.sql` and `MeaningsTest`.
 
 **Cost.** Such a pattern is compiled for each row.
+
+The fix first let a view or a `CHECK` be defined with such a constant pattern, which `FailingConstantsTest` caught. Definitions refuse it again.

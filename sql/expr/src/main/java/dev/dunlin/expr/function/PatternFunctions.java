@@ -89,8 +89,14 @@ public final class PatternFunctions {
         kept, arguments.stream().map(PatternFunctions::readingAnyGroups).toList(), type);
   }
 
-  /** The error of a call that has to read a group which its constant pattern cannot give. */
+  /**
+   * The error of a call that has to read a group which its constant pattern cannot give, or whose
+   * LIKE pattern can only fail or be false.
+   */
   public static Optional<SqlException> failureAtEveryMatch(Expr.Call call) {
+    if (endsWithEscape(call)) {
+      return Optional.of(LikePattern.endsWithEscape());
+    }
     List<Expr> arguments = call.arguments();
     boolean readsGroup =
         switch (call.function()) {
@@ -150,16 +156,25 @@ public final class PatternFunctions {
         });
   }
 
+  private static Expr escapeOf(Expr.Call call) {
+    return call.arguments().size() > 2
+        ? call.arguments().get(2)
+        : new Expr.Literal(TEXT, BACKSLASH);
+  }
+
+  private static boolean endsWithEscape(Expr.Call call) {
+    return call.function().contains("like")
+        && call.arguments().get(1) instanceof Expr.Literal(Type _, String pattern)
+        && escapeOf(call) instanceof Expr.Literal(Type _, String escape)
+        && LikePattern.mayFail(pattern, escape);
+  }
+
   /** Null unless the pattern is constant and sound. A bad one fails for each row that meets it. */
   private static @Nullable Predicate<String> constantTest(Expr.Call call, Compiler compiler) {
-    Expr last =
-        call.arguments().size() > 2 ? call.arguments().get(2) : new Expr.Literal(TEXT, BACKSLASH);
     if (call.arguments().get(1) instanceof Expr.Literal(Type _, String pattern)
-        && last instanceof Expr.Literal(Type _, String escape)) {
+        && escapeOf(call) instanceof Expr.Literal(Type _, String escape)) {
       try {
-        return call.function().contains("like") && LikePattern.mayFail(pattern, escape)
-            ? null
-            : compiler.compile(pattern, escape);
+        return endsWithEscape(call) ? null : compiler.compile(pattern, escape);
       } catch (SqlException _) {
         return null;
       }

@@ -107,7 +107,7 @@ public final class LikePattern implements Predicate<String> {
         .anyMatch(step -> step == LAST_ESCAPE);
   }
 
-  private static SqlException endsWithEscape() {
+  public static SqlException endsWithEscape() {
     return new SqlException(
         SqlState.INVALID_ESCAPE, "LIKE pattern must not end with escape character");
   }
