@@ -9,7 +9,6 @@ import dev.dunlin.overlay.Shard;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -52,11 +51,8 @@ public final class ShardAdmin {
   public void survey(boolean measure, BiConsumer<Survey, TableSizes> onEventLoop) {
     turns.submit(() -> {
       Survey survey = flow.survey(measure);
-      Map<RelationId, Long> rows = tables.sizes();
-      Map<RelationId, Long> bytesMax = new TreeMap<>(rows);
-      bytesMax.replaceAll(
-          (table, count) -> count * Math.max(WidestRow.NARROW_BYTES, tables.widestRowBytes(table)));
-      turns.tellEventLoop(() -> onEventLoop.accept(survey, new TableSizes(rows, bytesMax)));
+      TableSizes sizes = new TableSizes(tables.sizes(), tables.bytesMax());
+      turns.tellEventLoop(() -> onEventLoop.accept(survey, sizes));
     });
   }
 

@@ -6,6 +6,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Slice;
@@ -130,6 +131,15 @@ final class Table {
 
   boolean mayBeWrittenAfter(long epoch) {
     return lastWritten > epoch;
+  }
+
+  /** About the most that its rows take. With no texts or other objects, their width is known. */
+  long bytesMax() {
+    List<Type> types = definition.types();
+    return rows.estimatedSize()
+        * (types.stream().allMatch(Type::heldAsLong)
+            ? Long.BYTES * (types.size() + 1L)
+            : widestRowBytes());
   }
 
   long widestRowBytes() {

@@ -304,6 +304,13 @@ final class Tables {
     return sizes;
   }
 
+  /** See {@link Table#bytesMax}. */
+  Map<RelationId, Long> bytesMax() {
+    Map<RelationId, Long> bytes = new TreeMap<>();
+    tables.forEach((id, table) -> bytes.put(id, table.bytesMax()));
+    return bytes;
+  }
+
   /**
    * A table's rows at a version, with all the columns that it has by now. The operators of that
    * version may still read prepared columns that have since been rolled back.
