@@ -23,6 +23,8 @@ A real connector made about 70 transfers a second between two tables, with heaps
 But with three partitions a table, the copy had reached only 6,524 of 20,951 units after two minutes. By our reading, each commit ended with the shortest offer, and six batches ended at six places. Readers also committed before their ends had been fetched.
 Now a reader that is behind drops the rest of a half-saved batch and reads on from there, and a search waits for ends that are known to exist. The same run then had 19,004 of 19,596 and 22,033 of 22,287 in the two clusters. The changes were not measured apart, and each figure is of one run.
 
+A transaction of 2,000 rows in each of six tables did not fit the memory. Its readers gave way to each other for over 40 s, and all showed as running. Now the fourth such turn stalls the source.
+
 **Cost.** One node decodes all of a connector's events, with a thread and three clients for each partition, and each reader parses the whole transaction topic. A family has one joint commit under way at a time. A reader that is behind may decode a record twice. The highest rate was not measured.
 
 ## Left

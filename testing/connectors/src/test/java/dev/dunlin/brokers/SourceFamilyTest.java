@@ -48,6 +48,22 @@ class SourceFamilyTest {
   }
 
   @Test
+  void aSourceThatAcceptsPartsGoesOnWithoutAStalledOne(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "lone_half", 1);
+    rig.sql("ALTER SOURCE lone_half_a SET (unchecked = 'transactions')");
+    for (int n = 1; n <= 50; n++) {
+      shop.send(
+          shop.event("a", 0, n, 1, 1, n),
+          shop.event("b", 0, n, 1, 1, n == 2 ? 50_000 : -n),
+          shop.end(n, 1, 1));
+    }
+    rig.awaitRows(shop.sums(), "50|-1");
+    String error = shop.awaitError("b", "skip_corrections");
+    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
+    rig.awaitRows(shop.sums(), "50|-50");
+  }
+
+  @Test
   void noSourceWaitsForEventsThatAnotherWasToldToSkip(Rig rig) throws Exception {
     Shop shop = Shop.of(rig, "skipped_half", 1);
     rig.sql("DROP SOURCE skipped_half_a");

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class FamilyWrites {
   private static final long PAUSE_MILLIS = 5;
   private static final long REVIEW_MILLIS = 1_000;
+  private static final int YIELDS_MAX = 4;
   private static final int CUTS_MAX = 4_096;
 
   enum Outcome {
@@ -36,6 +37,9 @@ final class FamilyWrites {
 
   /** How often the first unsaved transaction has failed as a commit by itself. */
   private int failures;
+
+  /** How often it has dropped a batch since it last saved a part. */
+  private int yields;
 
   private long stillMillis;
   private long savesSeen;
@@ -151,6 +155,7 @@ final class FamilyWrites {
     }
     if (reader.saves > savesSeen) {
       savesSeen = reader.saves;
+      yields = 0;
       patience.noteSuccess();
     }
     // A commit ends with the shortest offer, so a short rest is read again with what follows it.
@@ -222,6 +227,16 @@ final class FamilyWrites {
         .collect(Collectors.joining(", "));
   }
 
+  /** Readers that take turns at the memory in vain have a transaction that does not fit it. */
+  private void yieldMemory(SourceBatch batch) {
+    if (++yields < YIELDS_MAX) {
+      batch.dropUnsaved();
+    } else {
+      batch.giveUpFirstPart(
+          "with its other tables' and partitions' records, it is too large for this node's memory");
+    }
+  }
+
   /** Looks for what else could end a long wait. */
   private void review(Offer offer, long waitedMillis) {
     SourceBatch batch = offer.batch;
@@ -236,11 +251,11 @@ final class FamilyWrites {
                   .filter(part -> part.firstEvent < passed)
                   .forEach(TransactionPart::free);
               // The reader that it waits for may be waiting for its memory.
-              if (stillMillis >= REVIEW_MILLIS / 2
+              if (stillMillis > 0
                   && offer.has(offer.first())
                   && !offer.part(offer.first()).isFree()
                   && shift.budget.isAwaited()) {
-                batch.dropUnsaved();
+                yieldMemory(batch);
               }
               return namesOf(offer.awaited, family());
             });
