@@ -453,10 +453,9 @@ class SubscriptionTest {
       Rig.rows(connection, "SET synchronous_commit = off");
       for (int n = 0; n < 1500; n++) {
         String write =
-            "INSERT INTO @ SELECT %d, %d FROM pg_sleep(0.001) ON CONFLICT (id) DO UPDATE SET n = excluded.n";
-        Rig.rows(
-            connection,
-            pair.named((n % 150 == 0 ? "TRUNCATE @; " : "") + write.formatted(n % 70, n)));
+            "INSERT INTO @ SELECT %d, %d FROM pg_sleep(0.001) ON CONFLICT (id) DO UPDATE SET n = excluded.n"
+                .formatted(n % 70, n);
+        Rig.rows(connection, pair.named((n % 150 == 0 ? "TRUNCATE @; " : "") + write));
       }
     }
     pair.awaitSame("SELECT * FROM @ ORDER BY 1");
