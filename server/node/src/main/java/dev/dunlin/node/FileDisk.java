@@ -387,10 +387,14 @@ final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private static void markSynced(Path file) throws IOException {
-    Instant changed = Files.getLastModifiedTime(file).toInstant();
-    Files.setLastModifiedTime(
-        file, FileTime.from(changed.with(ChronoField.NANO_OF_SECOND, SYNCED_NANOS)));
+  private static void markSynced(Path file) {
+    try {
+      Instant changed = Files.getLastModifiedTime(file).toInstant();
+      Files.setLastModifiedTime(
+          file, FileTime.from(changed.with(ChronoField.NANO_OF_SECOND, SYNCED_NANOS)));
+    } catch (IOException _) {
+      // Only a file's owner may set its time. Without the mark, a start reads it from the disk.
+    }
   }
 
   private static boolean isMarkedSynced(Path file) throws IOException {

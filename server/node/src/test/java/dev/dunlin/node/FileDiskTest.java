@@ -28,6 +28,22 @@ class FileDiskTest {
   private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
+  /** Only root can give a file away, so here its time cannot be set since its name is gone. */
+  @Test
+  void aFileThatCannotBeMarkedAsSyncedStopsNothing() throws Exception {
+    var _ = failure.thenRun(() -> callbacks.add(() -> {}));
+    try (FileDisk disk = open()) {
+      disk.append("log", new byte[] {1});
+      disk.sync(() -> {});
+      callbacks.take().run();
+      Files.move(folder.resolve("log"), folder.resolve("aside"));
+      disk.append("other", new byte[] {2});
+      disk.sync(() -> {});
+      callbacks.take().run();
+    }
+    assertThat(failure).isNotDone();
+  }
+
   @Test
   void filesMatchAModelAfterEachSyncAndAfterReopening() throws Exception {
     long seed = 7;
