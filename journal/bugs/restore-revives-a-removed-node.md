@@ -14,4 +14,4 @@
 
 **A first fix** asked only about nodes with the mark. The test, which stops the cluster just after the removal, still failed.
 
-**Left.** An independent tester (a model) of the fix put the node folders into a new `--dir`. The marks are not in them, so the damaged node passes for a new one that failed to start, and the start fails as before. No fix was tried. `removed_node_stops_a_restore` is expected to fail.
+**In a new folder.** An independent tester (a model) of the fix put the node folders into a new `--dir`. The marks are not in them, so the damaged node passed for a new one that had failed to start. A start that finds no mark at all now counts each folder with an identity as a former member's. The test has that case too, which failed without the fix.

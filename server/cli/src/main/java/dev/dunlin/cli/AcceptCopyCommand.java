@@ -59,8 +59,8 @@ final class AcceptCopyCommand implements Callable<Integer> {
 
   private static List<Path> folders(Path directory) throws IOException {
     Stream<Path> candidates =
-        Files.exists(directory.resolve(LocalCluster.SETTINGS_FILE))
-            ? LocalCluster.open(directory).nodes().stream().map(NodeProcess::folder)
+        Files.isDirectory(directory) && !DataFolder.isFounded(directory)
+ ? NodeProcess.foldersIn(directory).stream()
             : Stream.of(directory);
     List<Path> founded = candidates.filter(DataFolder::isFounded).toList();
     if (founded.isEmpty()) {

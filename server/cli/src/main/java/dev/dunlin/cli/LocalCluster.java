@@ -174,6 +174,14 @@ public final class LocalCluster {
     settings.write(directory.resolve(SETTINGS_FILE));
     Map<NodeProcess, Process> launched = new LinkedHashMap<>();
     boolean isFounded = nodes.stream().anyMatch(node -> DataFolder.isFounded(node.folder()));
+    // The marks lie beside the nodes' folders, so folders that were put back alone have none.
+    if (nodes.stream().noneMatch(NodeProcess::hasJoined)) {
+      for (NodeProcess node : nodes) {
+        if (DataFolder.isFounded(node.folder())) {
+          node.noteJoined();
+        }
+      }
+    }
     // A cluster that has lost all these folders may live on in nodes that were joined by hand.
     if (!isFounded && nodes.stream().noneMatch(NodeProcess::hasJoined)) {
       FoundingOrder.give(nodes.getFirst().folder());

@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.DunlinClient;
@@ -43,6 +44,13 @@ public final class NodeProcess {
     logFile = cluster.resolve("node-" + index + ".log");
     joinedFile = cluster.resolve("node-" + index + ".joined");
     leftFile = cluster.resolve("node-" + index + ".left");
+  }
+
+  /** The nodes' folders in that of a cluster, which need not have its settings. */
+  static List<Path> foldersIn(Path cluster) throws IOException {
+    try (Stream<Path> all = Files.list(cluster)) {
+      return all.filter(path -> path.getFileName().toString().matches("node-\\d+")).sorted().toList();
+    }
   }
 
   public int index() {
@@ -143,11 +151,15 @@ public final class NodeProcess {
    */
   void note(NodeInfo witness) throws IOException {
     if (witness.members().contains(address().toString())) {
-      Files.write(joinedFile, new byte[0]);
+      noteJoined();
       Files.deleteIfExists(leftFile);
     } else if (hasJoined() && process().isEmpty()) {
       Files.write(leftFile, new byte[0]);
     }
+  }
+
+  void noteJoined() throws IOException {
+    Files.write(joinedFile, new byte[0]);
   }
 
   /** Starts the process, and does not wait for it to be ready. */

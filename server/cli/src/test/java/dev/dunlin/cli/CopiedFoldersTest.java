@@ -28,6 +28,20 @@ class CopiedFoldersTest {
   }
 
   @Test
+  void theNodesFoldersAloneAreAcceptedAsACluster() throws Exception {
+    LocalCluster cluster = Run.cluster(directory, 3);
+    cluster.stop();
+    for (NodeProcess node : cluster.nodes()) {
+      copy(node);
+      Files.move(copies.resolve("copy-" + node.index()), copies.resolve("node-" + node.index()));
+    }
+    Run.dunlin("accept-copy", "--dir", copies).assertSuccess();
+    for (NodeProcess node : cluster.nodes()) {
+      assertThat(FolderCopies.isCopy(copies.resolve("node-" + node.index()))).isFalse();
+    }
+  }
+
+  @Test
   void copiesOfRunningFoldersServeNothingUntilTheyAreForced() throws Exception {
     LocalCluster cluster = Run.cluster(directory, 3);
     sql(cluster, "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)");

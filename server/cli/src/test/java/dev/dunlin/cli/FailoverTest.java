@@ -1,5 +1,7 @@
 package dev.dunlin.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.bench.support.Jdbc;
@@ -137,8 +139,10 @@ class FailoverTest {
     awaitSettled(3, 4);
   }
 
-  @Test
-  void aRemovedNodesDamagedFolderThatIsPutBackStopsNoStart() throws Exception {
+  /** A new folder for the cluster has none of the marks that lie beside the nodes' folders. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemovedNodesDamagedFolderThatIsPutBackStopsNoStart(boolean keepsMarks) throws Exception {
     start(4);
     traffic.abort();
     kill(3);
@@ -149,6 +153,10 @@ class FailoverTest {
     for (String name : List.of("identity", "identity.copy")) {
       Files.delete(folder.resolve(name));
       Files.write(folder.resolve(name), new byte[64]);
+    }
+    for (int node = 0; node < 4 && !keepsMarks; node++) {
+      Files.deleteIfExists(folder.resolveSibling("node-" + node + ".joined"));
+      Files.deleteIfExists(folder.resolveSibling("node-" + node + ".left"));
     }
     assertThat(cluster.members()).hasSize(4);
 
