@@ -60,7 +60,7 @@ final class AcceptCopyCommand implements Callable<Integer> {
   private static List<Path> folders(Path directory) throws IOException {
     Stream<Path> candidates =
         Files.isDirectory(directory) && !DataFolder.isFounded(directory)
- ? NodeProcess.foldersIn(directory).stream()
+            ? NodeProcess.foldersIn(directory).stream()
             : Stream.of(directory);
     List<Path> founded = candidates.filter(DataFolder::isFounded).toList();
     if (founded.isEmpty()) {

@@ -1,6 +1,5 @@
 package dev.dunlin.cli;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.client.DunlinClient;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One node of a local cluster, as a process that outlives the command that starts it. */
 public final class NodeProcess {
@@ -49,7 +49,9 @@ public final class NodeProcess {
   /** The nodes' folders in that of a cluster, which need not have its settings. */
   static List<Path> foldersIn(Path cluster) throws IOException {
     try (Stream<Path> all = Files.list(cluster)) {
-      return all.filter(path -> path.getFileName().toString().matches("node-\\d+")).sorted().toList();
+      return all.filter(path -> path.getFileName().toString().matches("node-\\d+"))
+          .sorted()
+          .toList();
     }
   }
 

@@ -28,7 +28,9 @@ public final class ExprText {
           horizon.isStart() ? "retention_start()" : "retention_horizon()";
       case Expr.VersionTime _ -> "now()";
       case Expr.Literal literal -> describe(literal.type(), literal.cell());
-      case Expr.Call call -> describeCall(call, names);
+      case Expr.Call call ->
+          describeCall(
+              call, call.arguments().stream().map(argument -> describe(argument, names)).toList());
     };
   }
 
@@ -43,10 +45,8 @@ public final class ExprText {
     return Types.isExact(type) ? text : "'" + text.replace("'", "''") + "'";
   }
 
-  private static String describeCall(Expr.Call call, IntFunction<String> names) {
+  static String describeCall(Expr.Call call, List<String> parts) {
     String name = call.function();
-    List<String> parts =
-        call.arguments().stream().map(argument -> describe(argument, names)).toList();
     return switch (name) {
       case Ops.AND, Ops.OR -> "(" + String.join(" " + Texts.upper(name) + " ", parts) + ")";
       case Ops.NOT -> "(NOT " + parts.getFirst() + ")";

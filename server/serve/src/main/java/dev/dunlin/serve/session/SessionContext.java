@@ -402,7 +402,7 @@ final class SessionContext implements BindContext, Catalog {
                 new SettingStatements(session).all(),
                 session.statements().names(),
                 session.portals().names(),
-                searchPath(),
+                this,
                 new SettingStatements(session)::set),
         new Backends(
             session.principal(),

@@ -1,12 +1,9 @@
 package dev.dunlin.serve.system;
 
-import static dev.dunlin.core.Invariants.check;
-
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Identity;
@@ -14,6 +11,7 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.query.SequenceNames;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
@@ -123,13 +121,6 @@ final class Describing {
     return relation instanceof Relation.Table table ? table.options().checks() : List.of();
   }
 
-  static String checkText(Relation table, TableOptions.Check check) {
-    return "CHECK ("
-        + ExprText.describe(
-            check.condition(), column -> Names.quoteIfNeeded(table.fields().get(column).name()))
-        + ")";
-  }
-
   /** A view's text as it was written, after a comment for each name that has changed since. */
   static String noted(String sql, Relation view) {
     StringBuilder notes = new StringBuilder();
@@ -163,7 +154,7 @@ final class Describing {
     Expr value = table.defaults().get(column);
     return value instanceof Expr.Literal literal && literal.cell() == null
         ? null
-        : ExprText.describe(value);
+        : PortableSql.writer(table, false).of(value);
   }
 
   /** Present for an identity column, and not for a serial one. */

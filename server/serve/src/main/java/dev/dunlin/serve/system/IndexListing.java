@@ -2,11 +2,13 @@ package dev.dunlin.serve.system;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.ExprText;
+import dev.dunlin.expr.ExprSql;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.syntax.Names;
 import java.util.Collections;
 import java.util.List;
@@ -48,7 +50,7 @@ record IndexListing(Relation relation, Index index, Relation on) {
     List<String> computed =
         index.terms().stream()
             .filter(term -> !(term instanceof Expr.Input))
-            .map(this::text)
+            .map(PortableSql.writer(on, false)::of)
             .toList();
     rows.add()
         .set("indexrelid", Describing.oid(relation))
@@ -58,7 +60,7 @@ record IndexListing(Relation relation, Index index, Relation on) {
         .set("indkey", key)
         .set("indoption", Collections.nCopies(key.size(), 0L))
         .set("indexprs", computed.isEmpty() ? null : String.join(", ", computed))
-        .set("indpred", predicate().orElse(null))
+        .set("indpred", predicate(PortableSql.writer(on, false)).orElse(null))
         .flag("indimmediate", "indisvalid", "indisready", "indislive");
   }
 
@@ -74,28 +76,41 @@ record IndexListing(Relation relation, Index index, Relation on) {
 
   /** The statement that creates it, or with a number from 1 just that term. */
   String definition(long term, Namespaces names) {
-    List<String> terms = index.terms().stream().map(this::text).toList();
-    if (term > 0) {
-      return terms.stream().skip(term - 1).findFirst().orElse("");
-    }
+    return term > 0
+        ? index.terms().stream()
+            .skip(term - 1)
+            .findFirst()
+            .map(PortableSql.writer(on, false)::of)
+            .orElse("")
+        : statement(names, false);
+  }
+
+  String statement(Namespaces names, boolean typesLiterals) {
+    ExprSql sql = PortableSql.writer(on, typesLiterals);
+    List<String> terms = index.terms().stream().map(term -> termText(term, sql)).toList();
     return "CREATE INDEX %s ON %s USING %s (%s)%s"
         .formatted(
             Names.quoteIfNeeded(names.bare(relation.name())),
             names.qualified(on.name()),
             index.isOrdered() ? "btree" : "hash",
             String.join(", ", terms),
-            predicate().map(" WHERE "::concat).orElse(""));
+            predicate(sql).map(" WHERE "::concat).orElse(""));
   }
 
-  private Optional<String> predicate() {
+  private Optional<String> predicate(ExprSql sql) {
     return Optional.of(index.predicate())
         .filter(parts -> !parts.isEmpty())
         .map(Ops::and)
-        .map(this::text);
+        .map(sql::of);
   }
 
-  private String text(Expr expression) {
-    return ExprText.describe(
-        expression, column -> Names.quoteIfNeeded(on.fields().get(column).name()));
+  /** All but a column and a function's call need brackets. */
+  private static String termText(Expr term, ExprSql sql) {
+    String text = sql.of(term);
+    return term instanceof Expr.Call call
+            && !Resolution.isOperator(call.function())
+            && !text.startsWith(call.function() + "(")
+        ? "(" + text + ")"
+        : text;
   }
 }

@@ -5,6 +5,7 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Schema;
 import dev.dunlin.plan.access.Schemas;
+import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.SystemCatalog.Reference;
 import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.query.SystemNames;
@@ -74,6 +75,10 @@ record Namespaces(SearchPath path) {
 
   /** A view's text, as it would have to be written under this search path. */
   @Nullable String definition(Relation relation) {
+    return definition(relation, Optional.empty());
+  }
+
+  @Nullable String definition(Relation relation, Optional<PortableSql> dump) {
     String sql =
         switch (relation) {
           case Relation.Table _ -> null;
@@ -88,9 +93,14 @@ record Namespaces(SearchPath path) {
         hidden.put(input.written(), schemas().schemaOf(input.name()));
       }
     }
-    return sql == null
-        ? null
-        : " " + Describing.noted(QualifiedText.of(sql, hidden), relation) + ";";
+    if (sql == null) {
+      return null;
+    }
+    String text = QualifiedText.of(sql, hidden);
+    return " %s;"
+        .formatted(
+            dump.map(exact -> exact.query(relation, text))
+                .orElseGet(() -> Describing.noted(text, relation)));
   }
 
   private Schemas schemas() {

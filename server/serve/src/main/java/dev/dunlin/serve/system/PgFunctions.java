@@ -9,9 +9,11 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Types;
+import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.Sort;
 import dev.dunlin.sql.inspect.SystemCatalog.Routine;
@@ -89,7 +91,7 @@ record PgFunctions(PostgresCatalog of) {
           case "parse_ident" ->
               unary(Sort.TEXT.array(), text -> Names.split(CatalogCells.text(text)));
           case "set_config" -> strict(Sort.TEXT, this::setConfig);
-          case "pg_get_expr" -> unary(Sort.TEXT, CatalogCells::text);
+          case "pg_get_expr" -> strict(Sort.TEXT, this::expression);
           case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
           case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");
           case "pg_get_viewdef" ->
@@ -97,7 +99,7 @@ record PgFunctions(PostgresCatalog of) {
                   Sort.TEXT,
                   view ->
                       of.owner(new References(of).cast("regclass").orElseThrow().apply(view))
-                          .map(of.names()::definition)
+                          .map(found -> of.names().definition(found, of.dump()))
                           .orElse(null));
           case "pg_get_constraintdef" -> unary(Sort.TEXT, this::constraintDefinition);
           case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
@@ -141,13 +143,40 @@ record PgFunctions(PostgresCatalog of) {
     return PgType.find((int) CatalogCells.number(oid))
         .map(type -> Types.fullName(type.modified(modifier)))
         .or(() ->
-            PgType.elementOf((int) CatalogCells.number(oid)).map(type -> type.sqlName() + "[]"))
+            PgType.elementOf((int) CatalogCells.number(oid))
+                .map(type -> Types.fullName(type.modified(modifier)) + "[]"))
         .orElse("-");
+  }
+
+  /** The catalog holds an expression as its text. For a dump, that of a default is checked. */
+  private @Nullable String expression(List<Object> arguments) {
+    if (arguments.isEmpty()) {
+      return null;
+    }
+    String text = CatalogCells.text(arguments.getFirst());
+    Optional<PortableSql> dump = of.dump();
+    if (dump.isEmpty()
+        || arguments.size() < 2
+        || !(of.owner(arguments.get(1)).orElse(null) instanceof Relation.Table table)) {
+      return text;
+    }
+    List<String> exact =
+        DroppedColumns.livePlaces(table.fields()).stream()
+            .filter(c ->
+                Identity.of(table, c).isEmpty()
+                    && text.equals(Describing.defaultText(table, c, of.names())))
+            .map(c -> dump.get().defaultOf(table, c))
+            .distinct()
+            .toList();
+    if (exact.size() > 1) {
+      throw SqlException.notSupported("a dump of the defaults " + exact + " of " + table.name());
+    }
+    return exact.isEmpty() ? text : exact.getFirst();
   }
 
   private @Nullable String constraintDefinition(Object oid) {
     return Optional.ofNullable(of.checks().get(CatalogCells.number(oid)))
-        .map(PostgresCatalog.Check::text)
+        .map(check -> check.text(of.dump()))
         .or(() -> of.owner(oid).map(table -> "PRIMARY KEY " + Describing.keyList(table)))
         .orElse(null);
   }
@@ -170,7 +199,13 @@ record PgFunctions(PostgresCatalog of) {
             arguments.stream()
                 .findFirst()
                 .flatMap(of::index)
-                .map(index -> index.definition(column, of.names())))
+                .map(index ->
+                    of.dump()
+                        .filter(_ -> column <= 0)
+                        .map(exact ->
+                            exact.index(
+                                index.relation(), typed -> index.statement(of.names(), typed)))
+                        .orElseGet(() -> index.definition(column, of.names()))))
         .orElse(null);
   }
 

@@ -229,14 +229,13 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
   }
 
   private CatalogRows attribute(long relation, int place, Field field) {
-    PgType type = PgType.of(field.type());
     return rows.add()
         .set("attrelid", relation)
         .set("attname", field.name())
         .set("attnum", place + 1)
         .set("attisdropped", field.isDropped())
-        .set("atttypid", field.isDropped() ? 0 : type.oid())
-        .set("attlen", type.length())
+        .set("atttypid", field.isDropped() ? 0 : PgType.oidOf(field.type()))
+        .set("attlen", PgType.of(field.type()).length())
         .set("atttypmod", PgType.modifier(field.type()))
         .set("attstorage", "p")
         .set("attstattarget", -1)

@@ -8,6 +8,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.serve.transaction.MappedCatalog;
 import dev.dunlin.sql.BindContext;
+import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import dev.dunlin.sql.query.SearchPath;
@@ -33,7 +34,18 @@ public final class PostgresCatalog implements SystemCatalog {
   private @Nullable Namespaces names;
   private @Nullable Map<Long, Check> checks;
 
-  record Check(Relation table, String name, String text) {}
+  record Check(Relation table, TableOptions.Check rule) {
+    String name() {
+      return rule.name();
+    }
+
+    String text(Optional<PortableSql> dump) {
+      return "CHECK (%s)"
+          .formatted(
+              dump.map(exact -> exact.condition(table, rule))
+                  .orElseGet(() -> PortableSql.writer(table, false).of(rule.condition())));
+    }
+  }
 
   /** {@code source} is asked only if the statement needs to know of relations. */
   public PostgresCatalog(
@@ -109,9 +121,16 @@ public final class PostgresCatalog implements SystemCatalog {
 
   Namespaces names() {
     if (names == null) {
-      names = new Namespaces(new SearchPath(session().searchPath(), withIndexes()));
+      names = new Namespaces(new SearchPath(session().names().searchPath(), withIndexes()));
     }
     return names;
+  }
+
+  /** Present if the search path is empty, which is how pg_dump asks for SQL that stands alone. */
+  Optional<PortableSql> dump() {
+    return names().path().schemas().stream().allMatch(String::isEmpty)
+        ? Optional.of(new PortableSql(session().names()))
+        : Optional.empty();
   }
 
   Catalog withIndexes() {
@@ -151,9 +170,7 @@ public final class PostgresCatalog implements SystemCatalog {
       checks = new LinkedHashMap<>();
       for (Relation table : catalog().relations()) {
         for (TableOptions.Check check : Describing.checks(table)) {
-          checks.put(
-              (long) Integer.MAX_VALUE - checks.size(),
-              new Check(table, check.name(), Describing.checkText(table, check)));
+          checks.put((long) Integer.MAX_VALUE - checks.size(), new Check(table, check));
         }
       }
     }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Finds relations, types and schemas by name or by OID, for {@code regclass} and its like. */
 record References(PostgresCatalog of) {
@@ -27,7 +28,7 @@ record References(PostgresCatalog of) {
   Optional<Function<Object, Optional<Reference>>> finder(String type) {
     return Optional.ofNullable(
         switch (type) {
-          case "regclass" -> this::relation;
+          case "regclass" -> given -> relation(given).or(() -> sequence(given));
           case "regtype" -> References::type;
           case "regnamespace" ->
               given ->
@@ -80,6 +81,26 @@ record References(PostgresCatalog of) {
         .path()
         .find(parts)
         .map(found -> new Reference(Describing.oid(found), of.names().shown(found.name())));
+  }
+
+  private Optional<Reference> sequence(Object given) {
+    List<SequenceListing> all = SequenceListing.allOf(of.catalog());
+    Stream<SequenceListing> found;
+    if (isOid(given)) {
+      found = all.stream().filter(one -> one.oid() == CatalogCells.number(given));
+    } else {
+      List<String> parts = Names.split(CatalogCells.text(given));
+      List<String> schemas =
+          parts.size() == 1 ? of.names().path().schemas() : List.of(parts.get(parts.size() - 2));
+      found =
+          schemas.stream()
+              .flatMap(schema ->
+                  all.stream()
+                      .filter(one ->
+                          of.names().schemaOf(one.table()).equals(schema)
+                              && of.names().bare(one.fullName()).equals(parts.getLast())));
+    }
+    return found.findFirst().map(one -> new Reference(one.oid(), of.names().shown(one.fullName())));
   }
 
   private static Optional<Reference> type(Object given) {

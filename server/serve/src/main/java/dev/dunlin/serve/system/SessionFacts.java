@@ -1,5 +1,6 @@
 package dev.dunlin.serve.system;
 
+import dev.dunlin.sql.BindContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +10,7 @@ public record SessionFacts(
     Map<String, String> settings,
     List<String> preparedStatements,
     List<String> cursors,
-    List<String> searchPath,
+    BindContext names,
     Setter setter) {
   /** What {@code set_config} does. */
   public interface Setter {

@@ -3,18 +3,24 @@ package dev.dunlin.sql.syntax;
 import dev.dunlin.sql.grammar.SqlParser.CommonTableContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
+import dev.dunlin.sql.grammar.SqlParser.TableFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.WholeTableContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
 /** Writes schemas into a query's text, so that it means the same under another search path. */
 public final class QualifiedText {
+  private static final Set<String> WINDOWS = Set.of("tumble", "hop", "session");
+
   private QualifiedText() {}
 
   /** A name that any WITH in the query has too is left alone. */
@@ -22,26 +28,82 @@ public final class QualifiedText {
     if (schemasByName.isEmpty()) {
       return sql;
     }
-    List<Token> names = new ArrayList<>();
-    Set<String> common = new HashSet<>();
-    for (ParseTree node : Trees.getDescendants(StatementParser.parse(Tokens.of(sql)))) {
-      if (node instanceof CommonTableContext table) {
-        common.add(Names.of(table.identifier()));
-      } else if (node instanceof NameContext name
-          && name.label().isEmpty()
-          && (name.getParent() instanceof NamedTableContext
-              || name.getParent() instanceof WholeTableContext)) {
-        names.add(name.getStart());
-      }
-    }
+    ParseTree query = StatementParser.parse(Tokens.of(sql));
+    Set<String> common = commonNames(query);
     StringBuilder text = new StringBuilder(sql);
-    for (Token name : names.reversed()) {
-      String schema = schemasByName.get(Names.of(name));
+    for (ParserRuleContext node : relationNames(query).reversed()) {
+      Token name = node.getStart();
+      String schema = name.equals(node.getStop()) ? schemasByName.get(Names.of(name)) : null;
       if (schema != null && !common.contains(Names.of(name))) {
         text.insert(
             sql.offsetByCodePoints(0, name.getStartIndex()), Names.quoteIfNeeded(schema) + ".");
       }
     }
     return text.toString();
+  }
+
+  /**
+   * Puts a query in place of each relation's name for which there is one. Empty if such a name may
+   * be that of a WITH, or is a function's argument.
+   */
+  public static Optional<String> withSubqueries(
+      String sql, Function<List<String>, Optional<String>> queries) {
+    ParseTree query = StatementParser.parse(Tokens.of(sql));
+    Set<String> common = commonNames(query);
+    StringBuilder text = new StringBuilder(sql);
+    for (ParserRuleContext node : relationNames(query).reversed()) {
+      if (!(node instanceof NameContext name)) {
+        return Optional.empty();
+      }
+      List<String> parts = Names.relation(name);
+      Optional<String> rows = queries.apply(parts);
+      if (rows.isEmpty()) {
+        continue;
+      }
+      if (parts.size() == 1 && common.contains(parts.getFirst())) {
+        return Optional.empty();
+      }
+      Token first = name.getStart();
+      String subquery = "(" + rows.get() + ")";
+      if (!(name.getParent() instanceof NamedTableContext table && table.alias() != null)) {
+        subquery += " AS " + Names.quoteIfNeeded(parts.getLast()) + " ";
+      }
+      if (name.getParent() instanceof WholeTableContext whole) {
+        first = whole.getStart();
+        subquery = "SELECT * FROM " + subquery;
+      }
+      text.replace(
+          sql.offsetByCodePoints(0, first.getStartIndex()),
+          sql.offsetByCodePoints(0, name.getStop().getStopIndex() + 1),
+          subquery);
+    }
+    return Optional.of(text.toString());
+  }
+
+  private static Set<String> commonNames(ParseTree query) {
+    Set<String> names = new HashSet<>();
+    for (ParseTree node : Trees.getDescendants(query)) {
+      if (node instanceof CommonTableContext table) {
+        names.add(Names.of(table.identifier()));
+      }
+    }
+    return names;
+  }
+
+  /** In the order of the text. */
+  private static List<ParserRuleContext> relationNames(ParseTree query) {
+    List<ParserRuleContext> names = new ArrayList<>();
+    for (ParseTree node : Trees.getDescendants(query)) {
+      if (node instanceof NamedTableContext table) {
+        names.add(table.name());
+      } else if (node instanceof WholeTableContext table) {
+        names.add(table.name());
+      } else if (node instanceof TableFunctionContext call
+          && !call.expression().isEmpty()
+          && WINDOWS.contains(Names.of(call.name().getStop()))) {
+        names.add(call.expression(0));
+      }
+    }
+    return names;
   }
 }

@@ -1,0 +1,135 @@
+package dev.dunlin.node.postgres;
+
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.testkit.PostgresServer;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code pg_dump} writes means the same in PostgreSQL, or the dump fails. */
+class DumpTest {
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  private static final String ROW = "INSERT INTO s.pay VALUES (1, 100, 97, '2027-01-01 23:30+00')";
+
+  private Connection db;
+
+  @BeforeEach
+  void createTable() throws Exception {
+    db = CLUSTER.connect(0);
+    define("CREATE SCHEMA s; SET search_path = s");
+    define("CREATE TABLE pay (id INT PRIMARY KEY, gross INT, net INT, at TIMESTAMPTZ)");
+  }
+
+  @AfterEach
+  void dropAll() throws Exception {
+    run(db, "DROP SCHEMA s CASCADE");
+    db.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE MATERIALIZED VIEW v (payment, \"An amount\") AS SELECT id, gross, at::date FROM pay",
+        "CREATE MATERIALIZED VIEW v WITH (timezone = 'Europe/Paris') AS SELECT sum(net) FROM pay",
+        "CREATE VIEW v AS SELECT id, at < now() + interval '900 years' AS past FROM pay ORDER BY net",
+        "CREATE VIEW v AS SELECT pay.net, p.gross FROM pay, s.pay p; ALTER TABLE pay RENAME net TO old; ALTER TABLE pay RENAME gross TO net",
+        "CREATE MATERIALIZED VIEW v AS TABLE pay; ALTER TABLE pay ADD fee INT",
+        "ALTER TABLE pay RENAME TO t; CREATE VIEW v AS SELECT t.id FROM t; ALTER TABLE t RENAME TO pay; CREATE TABLE t (id INT)",
+        "ALTER TABLE pay ADD tags VARCHAR(3)[] DEFAULT '{a,b}'; CREATE VIEW v AS SELECT tags[2] FROM pay",
+        "CREATE TABLE t (id INT, gone INT, d DATE DEFAULT '2027-01-01' CHECK (d - 1 < d + interval '1 day' AND - -id > -1)); ALTER TABLE t DROP gone; CREATE VIEW v AS TABLE t",
+        "CREATE INDEX ON pay ((id::text), (net + 1), coalesce(net, 0)) WHERE id::text LIKE '1%'; CREATE VIEW v AS TABLE pay",
+        "CREATE TABLE t (d DATE DEFAULT current_date, l TIMESTAMP(0) DEFAULT localtimestamp, u UUID DEFAULT gen_random_uuid(), w VARCHAR(36) DEFAULT gen_random_uuid(), x CHAR(36) DEFAULT gen_random_uuid(), n NUMERIC(6, 2) DEFAULT -1, f REAL DEFAULT 0.1, j JSONB DEFAULT '{}', z TIMESTAMPTZ DEFAULT current_timestamp + interval '1 day'); CREATE VIEW v AS TABLE t",
+        "CREATE TABLE t (c CHAR(2) CHECK (c IN ('a', 'b')), e VARCHAR(9) CHECK (e LIKE '%@%' AND e NOT ILIKE 'x!%' ESCAPE '!' AND e ~ '.' AND length(trim(e)) BETWEEN 1 AND 9), d DATE CHECK (extract(year FROM d) > 2000), f FLOAT8 CHECK (f > 0.5), b BIGINT CHECK (b * 2 > 0), a INT[] CHECK (1 = ANY (a) AND a[1] > 0 AND cardinality(a) > 0), j JSONB CHECK (j ->> 'a' IS NOT NULL)); CREATE VIEW v AS TABLE t",
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE t (d DATE DEFAULT now()); SET TIME ZONE 'UTC'; CREATE VIEW v AS TABLE t"
+      })
+  void aDumpMeansTheSame(String definitions) throws Exception {
+    define(definitions);
+    try (Connection postgres = PostgresServer.shared().connect()) {
+      ProcessBuilder load = new ProcessBuilder("psql", "-X", "-q", "-v", "ON_ERROR_STOP=1");
+      load.environment().putAll(PostgresServer.shared().environment(postgres));
+      for (Process each : ProcessBuilder.startPipeline(List.of(dump("--schema-only"), load))) {
+        assertThat(errorsOf(each)).isEmpty();
+      }
+      run(db, ROW);
+      run(postgres, ROW);
+      if (definitions.contains("MATERIALIZED")) {
+        run(postgres, "REFRESH MATERIALIZED VIEW s.v");
+      }
+      for (String query :
+          List.of(
+              "TABLE s.v",
+              "SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 's.pay'::regclass AND attnum > 0 ORDER BY attnum",
+              "SELECT attname FROM pg_attribute WHERE attrelid = 's.v'::regclass AND attnum > 0 ORDER BY attnum")) {
+        assertThat(rows(postgres, query)).as(query).isEqualTo(rows(db, query));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE MATERIALIZED VIEW v WITH (timezone = 'Europe/Paris') AS SELECT at::date FROM pay",
+        "CREATE VIEW v WITH (timezone = 'Europe/Paris') AS SELECT at::date FROM pay",
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW v AS SELECT id FROM pay WHERE at > '2027-01-01'",
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE t (at TIMESTAMPTZ CHECK (at::date > '2027-01-01'))",
+        "CREATE FUNCTION fee(n INT) RETURNS INT RETURN n / 10; CREATE VIEW v AS SELECT s.fee(net) FROM pay"
+      })
+  void whatNoSqlWouldSayFailsOnlyTheDumpsThatHaveIt(String definitions) throws Exception {
+    define(definitions);
+    assertThat(errorsOf(dump("--schema-only").start())).contains("a dump of", "not supported");
+    assertThat(errorsOf(dump("--table=s.pay").start())).isEmpty();
+  }
+
+  @Test
+  void aWindowedViewNamesItsTablesSchema() throws Exception {
+    define(
+        "CREATE VIEW v AS SELECT window_start, count(*) FROM TUMBLE(pay, at, interval '1 hour') GROUP BY 1");
+    assertThat(dump("--schema-only").start().inputReader().readAllAsString())
+        .contains("TUMBLE(s.pay,");
+  }
+
+  @Test
+  void theCustomFormatWorks() throws Exception {
+    assertThat(
+            errorsOf(
+                dump("--format=custom").redirectOutput(ProcessBuilder.Redirect.DISCARD).start()))
+        .isEmpty();
+  }
+
+  @Test
+  void aColumnsSequenceCanBeLookedUp() throws Exception {
+    define("CREATE TABLE t (id INT GENERATED ALWAYS AS IDENTITY (START WITH 100))");
+    assertThat(
+            rows(
+                db,
+                "SELECT seqstart FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('t', 'id')::regclass::oid"))
+        .containsExactly("100");
+    assertThat(rows(db, "SELECT 't_id_seq'::regclass::oid::regclass::text"))
+        .containsExactly("t_id_seq");
+  }
+
+  private void define(String statements) throws Exception {
+    for (String statement : statements.split(";", -1)) {
+      run(db, statement);
+    }
+  }
+
+  private static ProcessBuilder dump(String option) {
+    return CLUSTER.client("pg_dump", "--no-owner", option).redirectErrorStream(false);
+  }
+
+  private static String errorsOf(Process process) throws Exception {
+    String errors = process.errorReader().readAllAsString();
+    assertThat(process.waitFor() == 0).as(errors).isEqualTo(errors.isEmpty());
+    return errors;
+  }
+}
