@@ -12,7 +12,8 @@ def run(cluster, second):
         f"INSERT INTO pay VALUES ('{{}}'), ('{second}')",
         "CREATE MATERIALIZED VIEW cards AS SELECT p->'card' AS card, count(*) FROM pay GROUP BY 1",
     )
-    keys = [row["card"] for row in first_events(cluster, "cards")[1] if row.get("_op") == "insert"]
+    rows = [row for row in first_events(cluster, "cards")[1] if row.get("_op") == "insert"]
+    keys = [(row["card"], "_json_null:card" in row) for row in rows]
     assert len(keys) == 2
     expect(keys[0] != keys[1], f"two rows have one key: {keys}")
 
