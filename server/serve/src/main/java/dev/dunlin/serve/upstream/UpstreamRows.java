@@ -221,8 +221,8 @@ public final class UpstreamRows {
     if (theirs instanceof BigDecimal their && ours instanceof BigDecimal our) {
       return their.compareTo(our) == 0 || their.toPlainString().length() >= CHARACTERS_MAX - 1;
     }
-    return theirs instanceof String start && start.length() >= CHARACTERS_MAX
-        ? ours instanceof String text && text.startsWith(start)
+    return (theirs instanceof String start && start.length() >= CHARACTERS_MAX)
+        ? (ours instanceof String text && text.startsWith(start))
         : Objects.equals(theirs, ours);
   }
 
