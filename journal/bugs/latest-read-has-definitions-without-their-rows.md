@@ -11,3 +11,5 @@
 **Test.** `OvertakenStatementsTest.aLatestReadIsNoOlderThanItsPlainViewsAndGrants`.
 
 **Cost.** A `latest` read just after a replace waits for that version.
+
+**What an independent tester (a model) of this fix found.** A table that a transaction had made showed without that commit's rows, and so did one that a drop had uncovered. The read now also waits for the last change of its names: `aLatestReadIsNoOlderThanTheMeaningOfItsNames`.

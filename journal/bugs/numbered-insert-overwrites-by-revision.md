@@ -11,3 +11,5 @@
 **Test.** `IdentityTest.aNumberedKeyThatIsTakenFailsInATableWithRevisions`.
 
 **Cost.** About 30 bytes for each such piece. In a key of several columns, a row that gives a number which the same statement also generates is treated as generated.
+
+**What an independent tester (a model) of this fix found.** A generated key could still meet a given one of the same statement. That is refused too.

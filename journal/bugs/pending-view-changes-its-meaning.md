@@ -11,3 +11,5 @@
 **Test.** `OvertakenStatementsTest.aWaitingViewTakesNoOtherMeaningFromAWidening`.
 
 **Cost.** Two more bindings, only when the types have changed.
+
+**What an independent tester (a model) of this fix found.** A swap of two columns' names changed a waiting view too. That is now a conflict: `aWaitingViewTakesNoOtherColumn`.

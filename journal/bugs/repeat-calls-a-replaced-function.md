@@ -11,3 +11,5 @@
 **Test.** `OvertakenStatementsTest.aRepeatGetsNoAnswerFromAReplacedFunction`.
 
 **Cost.** None. Such a repeat still lacks its first answer, which is a known issue.
+
+**What an independent tester (a model) of this fix found.** The hash covered the functions of the whole statement, and so refused good repeats. It now covers those of `RETURNING`.

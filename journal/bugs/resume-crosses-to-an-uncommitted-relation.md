@@ -6,8 +6,8 @@
 
 **Cause.** The first fix of swaps went by renames between committed catalogs. A relation that was uncommitted or staged has versions, but had no former name there.
 
-**Fix.** A relation that comes into view counts as renamed at that moment, if any other has had such a name.
+**Fix.** A relation that comes into view counts as renamed at that moment.
 
 **Test.** `SubscriberMigrationsTest.noResumeCrossesToARelationThatWasUncommitted`.
 
-**Cost.** One more entry in the catalog for each relation that takes a used name.
+**Cost.** One more entry in the catalog for each relation that a transaction makes.

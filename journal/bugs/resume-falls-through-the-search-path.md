@@ -11,3 +11,5 @@
 **Test.** `SubscriberMigrationsTest.noResumeFallsThroughTheSearchPath`.
 
 **Cost.** A rename that uncovers another relation now ends such subscriptions.
+
+**What an independent tester (a model) of this fix found.** The path left out the user's own schema while that did not exist. Subscriptions now watch the whole path.

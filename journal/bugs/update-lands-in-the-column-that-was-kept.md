@@ -11,3 +11,5 @@
 **Test.** `OvertakenStatementsTest.aCopyThatTakesTheNameOfItsOriginalMissesNoRow` and `anUpdateThatSuchACopyOvertakesGoesToTheCopy`.
 
 **Cost.** A copy and a swap of names in one transaction get `40001` under writes, as a copy and a drop do.
+
+**What an independent tester (a model) of this fix found.** An open transaction's `UPDATE` or `DELETE` passed the fence, since its commit checked only inserts. It now checks every write: `anOpenWriteDoesNotStayInTheOriginal`.

@@ -34,7 +34,7 @@ final class StoredWrites {
             table);
     if (table.options().revision().isPresent()
         && (mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert)) {
-      mutation = mutation.withRows(highestRevisions(mutation.rows(), table));
+      mutation = mutation.withRows(highestRevisions(mutation, table));
     }
     return write.with(table, mutation);
   }
@@ -59,14 +59,18 @@ final class StoredWrites {
             .isPresent();
   }
 
-  /** One statement may bring several revisions of a key. */
-  private static Batch highestRevisions(Batch rows, Relation.Table table) {
+  /** One statement may bring several revisions of a key, unless that is generated. */
+  private static Batch highestRevisions(Mutation mutation, Relation.Table table) {
+    Batch rows = mutation.rows();
     Violations.checkCells(table, rows, false);
     long[] revisions =
         ((LongColumn) rows.column(table.options().revision().orElseThrow())).values();
     int[] first = Grouping.firstRows(rows.columns(table.primaryKey()), rows.size());
     long[] highest = revisions.clone();
     for (int row = 0; row < first.length; row++) {
+      if (first[row] != row && mutation.hasGeneratedKey(row)) {
+        throw Violations.duplicateKey(table, rows, row);
+      }
       highest[first[row]] = Math.max(highest[first[row]], revisions[row]);
     }
     int[] loses = new int[first.length];

@@ -385,7 +385,7 @@ public final class CatalogVersion implements Catalog {
     return with(
         tableDates.with(
             before.level.isAtLeast(Level.V8)
-                ? before.names().after(before.committed(), committed(), version)
+                ? before.names().after(before, this, version)
                 : NameHistory.atUpgrade(this, version)));
   }
 

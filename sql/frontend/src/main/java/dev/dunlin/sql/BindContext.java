@@ -89,6 +89,14 @@ public interface BindContext {
     return Optional.empty();
   }
 
+  /** With the schemas that are skipped just now, as missing or closed to the user. */
+  default List<String> wholeSearchPath() {
+    return searchPath();
+  }
+
+  /** The names that are looked up from now on are those of a write's RETURNING. */
+  default void beginReturning() {}
+
   /** A number that no other statement has. One that is bound again keeps it. */
   default Optional<Long> statementToken() {
     return Optional.empty();

@@ -18,6 +18,7 @@ import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
@@ -86,7 +87,9 @@ final class Sources {
     }
     Expr where = where(node, DroppedColumns.hiddenIn(relation), binding);
     Expr lasting = lastingWhere(node, DroppedColumns.hiddenIn(relation), binding);
-    List<String> names = binding.searchPath().triedFor(node.name(), relation.name());
+    List<String> names =
+        new SearchPath(binding.context().wholeSearchPath(), binding.catalog())
+            .triedFor(node.name(), relation.name());
     if (node.AFTER() == null) {
       return new Statement.Subscribe(
           relation,

@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
@@ -9,6 +10,7 @@ import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import java.util.HashMap;
 import java.util.List;
@@ -67,19 +69,29 @@ public final class TypedOperations {
 
   /**
    * Throws a conflict if a view that waits for its commit has come to compute something else, since
-   * another session has changed the types under it.
+   * another session has changed the columns under it.
    */
   public static void checkComputesTheSame(
       Definition first, Catalog then, Definition again, Catalog now) {
     Relation before = viewOf(first).orElse(null);
     Relation after = viewOf(again).orElse(null);
-    if (before != null
-        && after != null
-        && !inputTypes(before, then).equals(inputTypes(after, now))
-        && difference(planOf(before, then), planOf(after, now)).isPresent()) {
-      throw Violations.conflict(
-          "A column that \"%s\" reads has another type by now.".formatted(after.name()));
+    if (before == null || after == null) {
+      return;
     }
+    if (Readers.inputsOf(before).stream().anyMatch(input -> hasPassedAName(input.id(), then, now))
+        || (!inputTypes(before, then).equals(inputTypes(after, now))
+            && difference(planOf(before, then), planOf(after, now)).isPresent())) {
+      throw Violations.conflict(
+          "The columns that \"%s\" reads have changed.".formatted(after.name()));
+    }
+  }
+
+  private static boolean hasPassedAName(RelationId input, Catalog then, Catalog now) {
+    Relation old = then.find(input).orElse(null);
+    return old != null
+        && now.find(input)
+            .filter(next -> !StaleWrites.columnsWithTakenNames(old, next).isEmpty())
+            .isPresent();
   }
 
   private static Optional<Relation> viewOf(Definition definition) {

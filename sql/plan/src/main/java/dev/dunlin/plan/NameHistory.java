@@ -3,11 +3,11 @@ package dev.dunlin.plan;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -64,6 +64,15 @@ public record NameHistory(
                 other -> catalog.findByOrigin(other).isPresent() || epoch < endOf(other, vacated));
   }
 
+  /** The last epoch after one at which any of some names was given up or committed. */
+  public OptionalLong lastChangeOf(Predicate<Vacated> counts, long afterEpoch) {
+    return vacated.reversed().stream()
+        .takeWhile(past -> past.until() > afterEpoch)
+        .filter(counts)
+        .mapToLong(Vacated::until)
+        .findFirst();
+  }
+
   /** Whether another relation has had one of some names since an epoch. */
   public boolean wasAnyTaken(List<String> names, Relation relation, long epoch) {
     return vacated.stream()
@@ -73,8 +82,10 @@ public record NameHistory(
                 && !past.origin().equals(relation.origin()));
   }
 
-  /** With the changes between two committed catalogs, of which the second governs from an epoch. */
-  public NameHistory after(Catalog before, Catalog now, long epoch) {
+  /** With the committed changes between two catalogs, of which the second governs from an epoch. */
+  public NameHistory after(Catalog wholeBefore, Catalog wholeNow, long epoch) {
+    Catalog before = wholeBefore.committed();
+    Catalog now = wholeNow.committed();
     List<Vacated> names = new ArrayList<>(vacated);
     Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
     for (Relation old : before.relations()) {
@@ -88,7 +99,7 @@ public record NameHistory(
         tables.put(old.origin(), columnsOf(old).after(old.fields(), next.fields(), epoch));
       }
     }
-    names.addAll(newcomers(before, now, names, epoch));
+    names.addAll(newcomers(wholeBefore, now, epoch));
     List<Vacated> dropped =
         names.stream().filter(past -> now.findByOrigin(past.origin()).isEmpty()).toList();
     List<Vacated> forgotten = dropped.subList(0, Math.max(0, dropped.size() - DROPPED_MAX));
@@ -102,27 +113,18 @@ public record NameHistory(
 
   /**
    * A relation has versions from before its commit, in which nobody else knew it by its name. So it
-   * counts as renamed then, if any other has had such a name.
+   * counts as renamed then.
    */
-  private static List<Vacated> newcomers(
-      Catalog before, Catalog now, List<Vacated> past, long epoch) {
-    Schemas schemas = now.access().schemas();
+  private static List<Vacated> newcomers(Catalog before, Catalog now, long epoch) {
     return now.relations().stream()
         .filter(relation ->
-            canBeFollowed(relation)
-                && before
-                    .findByOrigin(relation.origin())
-                    .filter(NameHistory::canBeFollowed)
-                    .isEmpty())
-        .filter(relation -> {
-          String bare = schemas.bareName(relation.name());
-          return Stream.concat(
-                      past.stream().map(Vacated::name),
-                      now.relations().stream().map(Relation::name))
-                  .filter(name -> isAlike(name, bare))
-                  .count()
-              > 1;
-        })
+            canBeFollowed(relation) && before.findByOrigin(relation.origin()).isPresent())
+        .filter(relation ->
+            before
+                .committed()
+                .findByOrigin(relation.origin())
+                .filter(NameHistory::canBeFollowed)
+                .isEmpty())
         .map(relation -> new Vacated(relation.name(), relation.origin(), epoch))
         .toList();
   }

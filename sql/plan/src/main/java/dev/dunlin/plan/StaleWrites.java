@@ -45,16 +45,18 @@ public final class StaleWrites {
 
   /** The places of its columns of which the same is true. */
   public static List<Integer> supersededColumns(Relation table, Relation now) {
+    return Lists.concat(DroppedColumns.since(table, now), columnsWithTakenNames(table, now));
+  }
+
+  public static List<Integer> columnsWithTakenNames(Relation before, Relation now) {
     List<String> names = now.fields().stream().map(Field::name).toList();
-    return Lists.concat(
-        DroppedColumns.since(table, now),
-        IntStream.range(0, table.fields().size())
-            .filter(c -> {
-              int place = names.indexOf(table.fields().get(c).name());
-              return place >= 0 && place != c;
-            })
-            .boxed()
-            .toList());
+    return IntStream.range(0, before.fields().size())
+        .filter(c -> {
+          int place = names.indexOf(before.fields().get(c).name());
+          return place >= 0 && place != c;
+        })
+        .boxed()
+        .toList();
   }
 
   /** Whether rows with so many stored columns were made before one of the table's fences. */

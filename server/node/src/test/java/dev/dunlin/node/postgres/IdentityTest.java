@@ -168,6 +168,8 @@ class IdentityTest {
       run(db, "INSERT INTO r VALUES (1, 7), (2, 1), (DEFAULT, 1)");
       assertThat(rows(db, "SELECT * FROM r WHERE v <> 5 ORDER BY id"))
           .containsExactly("1|7", "9|1");
+      assertThat(SqlCluster.outcome(db, "INSERT INTO r VALUES (10, 1), (DEFAULT, 2)"))
+          .containsExactly("23505");
     }
   }
 

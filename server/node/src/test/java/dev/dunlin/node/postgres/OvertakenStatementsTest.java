@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
+import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.serve.ClientServer;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** Statements whose relations another session changes after they were bound. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -100,6 +105,42 @@ class OvertakenStatementsTest {
     assertThat(rows(db, "SELECT n FROM t")).containsExactly("251");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE t SET n = 1", "DELETE FROM t"})
+  void anOpenWriteDoesNotStayInTheOriginal(String write) throws SQLException {
+    run(db, "BEGIN;" + write);
+    run(
+        other,
+        "CREATE TABLE fresh AS TABLE t; ALTER TABLE t RENAME TO u; ALTER TABLE fresh RENAME TO t");
+    assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+  }
+
+  @Test
+  void aWaitingViewTakesNoOtherColumn() throws SQLException {
+    run(db, "ALTER TABLE t ADD m INT; CREATE VIEW v AS SELECT id AS x FROM t");
+    run(db, "BEGIN; CREATE OR REPLACE VIEW v AS SELECT n AS x FROM t");
+    run(other, "ALTER TABLE t RENAME n TO old; ALTER TABLE t RENAME m TO n");
+    assertThat(outcome(db, "COMMIT")).containsExactly("40001");
+  }
+
+  @Test
+  void aCopiedSubscriptionEndsThoughAnotherTableTakesItsName() throws SQLException {
+    CopyOut lines =
+        db.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (SUBSCRIBE t) TO STDOUT");
+    var _ = lines.readFromCopy();
+    run(other, SWAP);
+    assertThat(
+            SqlCluster.error(
+                    () -> {
+                      while (true) {
+                        assertThat(new String(lines.readFromCopy(), StandardCharsets.UTF_8))
+                            .doesNotEndWith("\t9\t9\n");
+                      }
+                    })
+                .getSQLState())
+        .isEqualTo("42P01");
+  }
+
   @Test
   void aLastDropIsGuardedThoughItsCopyHasFoundNothing() throws Exception {
     Database database =
@@ -132,6 +173,13 @@ class OvertakenStatementsTest {
     run(other, define + 5);
     run(db, "SET write_id = 'fee:1'");
     assertThat(outcome(db, insert)).singleElement().isIn("20", "40003");
+
+    for (int divisor : List.of(5, 2)) {
+      run(other, define + divisor);
+      run(db, "SET write_id = 'fee:2'");
+      assertThat(rows(db, "UPDATE t SET n = fee(n) WHERE id = 2 RETURNING n + 1"))
+          .containsExactly("41");
+    }
   }
 
   @Test
@@ -193,6 +241,41 @@ class OvertakenStatementsTest {
     assertThat(asked).hasValueGreaterThanOrEqualTo(SqlCluster.number(db, "SHOW last_version"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE first.u (n INT); INSERT INTO first.u VALUES (7)",
+        "UPDATE public.u SET n = 7; DROP TABLE second.u"
+      })
+  void aLatestReadIsNoOlderThanTheMeaningOfItsNames(String change) throws Exception {
+    AtomicLong asked = new AtomicLong();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          private final NodeStatus lagging = super.status();
+
+          @Override
+          public NodeStatus status() {
+            return lagging;
+          }
+
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            asked.set(least);
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    run(
+        db,
+        "DROP SCHEMA IF EXISTS first, second CASCADE; CREATE SCHEMA first; CREATE SCHEMA second");
+    run(db, "CREATE TABLE second.u (n INT); CREATE TABLE u AS SELECT 1 AS n");
+    try (Connection reader = connectTo(database)) {
+      run(reader, "SET read_mode = 'latest'; SET search_path = first, second, public");
+      run(db, change);
+      assertThat(rows(reader, "TABLE u")).containsExactly("7");
+    }
+    assertThat(asked).hasValueGreaterThanOrEqualTo(SqlCluster.number(db, "SHOW last_version"));
+  }
+
   @Test
   void aCommitThatIsHeldUpKeepsToItsTimeOut() throws SQLException {
     run(db, "CREATE VIEW v AS TABLE t");
@@ -248,6 +331,28 @@ class OvertakenStatementsTest {
       run(writer, "UPDATE t SET n = 2 WHERE id IN (1, 9)");
     }
     assertThat(rows(db, "TABLE t")).containsExactly("9|2");
+  }
+
+  @Test
+  void aStatementIsNotBoundAgainForTheErrorOfAnEarlierOne() throws Exception {
+    AtomicBoolean isSwapped = new AtomicBoolean();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Saved> commit(Commit commit, Caller caller) {
+            runOnce(SWAP, isSwapped);
+            return super.commit(commit, caller);
+          }
+        };
+    try (Connection writer = connectTo(database)) {
+      assertThat(
+              outcome(
+                  writer,
+                  "INSERT INTO t VALUES (2, 2); INSERT INTO t VALUES (3, 3) RETURNING _version"))
+          .singleElement()
+          .isIn("42P01", "40001");
+    }
+    assertThat(rows(db, "TABLE t")).containsExactly("9|9");
   }
 
   @Test

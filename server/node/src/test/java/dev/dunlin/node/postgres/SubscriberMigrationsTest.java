@@ -205,10 +205,14 @@ class SubscriberMigrationsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DROP TABLE admin.t, 42P01", "ALTER TABLE admin.t RENAME TO old, 42804"})
+  @CsvSource({
+    "DROP TABLE admin.t, 42P01",
+    "DROP SCHEMA admin CASCADE, 42P01",
+    "ALTER TABLE admin.t RENAME TO old, 42804"
+  })
   void noResumeFallsThroughTheSearchPath(String change, String end) throws Exception {
     run(db, "CREATE SCHEMA admin; CREATE TABLE admin.t (id INT PRIMARY KEY, n INT)");
-    opened.add(() -> run(db, "DROP SCHEMA admin CASCADE"));
+    opened.add(() -> run(db, "DROP SCHEMA IF EXISTS admin CASCADE"));
     var _ = sql("", "public.t").next();
     Stream stream = sql("", "t");
     long version = stream.next().version();

@@ -218,6 +218,8 @@ public sealed interface Command {
         }
         Optional<WriteId> name = session.versions().nextWriteId();
         boolean hadChanges = session.deferred().hasChanges();
+        // An error may then be an earlier statement's, whose rows a new try would leave out.
+        boolean followsHeld = session.runner().holdsInserts();
         if (name.isPresent()) {
           session.versions().noteFunctions(bound.context().functionsHash());
         }
@@ -241,9 +243,11 @@ public sealed interface Command {
           // Another relation may have its name by now. A write's own name is tied to its table.
           boolean mayBeSwapped =
               (statement instanceof Statement.Select
-                      || statement instanceof Statement.CopyOut
+                      || (statement instanceof Statement.CopyOut copy
+                          && copy.source() instanceof Statement.Select)
                       || statement instanceof Statement.Write)
                   && name.equals(session.versions().nextWriteId())
+                  && !followsHeld
                   && hadChanges == session.deferred().hasChanges()
                   && ((Violations.isDropped(error) && bound.context().namesDroppedRelation())
                       || (StaleWrites.isConflict(error) && !session.deferred().isDeferring()));

@@ -58,6 +58,10 @@ final class InsertRun {
     return Optional.of(Result.done(Writes.tag(write.verb(), 1)));
   }
 
+  boolean isEmpty() {
+    return held.isEmpty();
+  }
+
   /** Must come before a flush, and before anything that an earlier error should have skipped. */
   void save() {
     save(false);

@@ -36,6 +36,10 @@ final class Runner {
     inserts = new InsertRun(session, writes);
   }
 
+  boolean holdsInserts() {
+    return !inserts.isEmpty();
+  }
+
   void saveHeld() {
     inserts.save();
   }

@@ -65,14 +65,19 @@ final class SearchPathSetting {
   /** Without {@code pg_catalog}, which is always searched first. */
   static List<String> written(Session session) {
     String text = session.settings().get(Setting.SEARCH_PATH);
-    String user = session.login().user();
     return text.equals(Schemas.PUBLIC) || (text.equals(INITIAL) && !mayHaveOwnSchema(session))
         ? SearchPath.DEFAULT
-        : parse(text).orElseThrow().stream()
-            .filter(name -> !name.isEmpty() && !name.equals(Names.CATALOG_SCHEMA))
-            .map(name -> name.equals("$user") ? user : name)
-            .distinct()
-            .toList();
+        : whole(session);
+  }
+
+  /** The same, with the user's own schema even if there is none. */
+  static List<String> whole(Session session) {
+    String user = session.login().user();
+    return parse(session.settings().get(Setting.SEARCH_PATH)).orElseThrow().stream()
+        .filter(name -> !name.isEmpty() && !name.equals(Names.CATALOG_SCHEMA))
+        .map(name -> name.equals("$user") ? user : name)
+        .distinct()
+        .toList();
   }
 
   /**

@@ -64,6 +64,7 @@ final class SessionContext implements BindContext, Catalog {
   private @Nullable ZoneId zone;
   private @Nullable List<String> searchPath;
   private @Nullable Long token;
+  private int namedBeforeReturning;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
     this.session = session;
@@ -283,6 +284,16 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
+  public List<String> wholeSearchPath() {
+    return SearchPathSetting.whole(session);
+  }
+
+  @Override
+  public void beginReturning() {
+    namedBeforeReturning = named.size();
+  }
+
+  @Override
   public List<Expr.Literal> parameters() {
     return parameters;
   }
@@ -334,11 +345,26 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   /**
-   * A plain view, a function or a grant leaves nothing in the plan that would keep a read from the
-   * versions before it, which lack the rows of its commit.
+   * A name, a plain view, a function or a grant leaves nothing in the plan that would keep a read
+   * from the versions before it, which lack the rows of its commit.
    */
   long newestDefinitionVersion() {
-    long newest = 0;
+    if (named.isEmpty()) {
+      return 0;
+    }
+    long finished = numbering().firstEpochFrom(session.database().status().version());
+    long newest =
+        fetched()
+            .names()
+            .lastChangeOf(
+                past ->
+                    missed.contains(past.name())
+                        || named.stream().map(Relation::origin).anyMatch(past.origin()::equals),
+                finished)
+            .stream()
+            .map(numbering()::versionOf)
+            .findAny()
+            .orElse(0);
     for (Relation relation : named) {
       if (DraftCatalog.isDraft(relation.id())) {
         continue;
@@ -359,9 +385,10 @@ final class SessionContext implements BindContext, Catalog {
     return newest;
   }
 
-  /** Of the texts of the users' functions that it calls. With none it is 0. */
+  /** Of the texts of the users' functions that its RETURNING calls. With none it is 0. */
   long functionsHash() {
     return named.stream()
+        .skip(namedBeforeReturning)
         .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
         .map(function -> ((Relation.PlainView) function).sql())
         .distinct()

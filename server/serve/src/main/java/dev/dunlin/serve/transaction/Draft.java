@@ -29,9 +29,9 @@ final class Draft {
    * What its writes need of the saved table.
    *
    * @param columns those that were given values. It is never changed
-   * @param newRowWidth the fewest columns that the table had when a row was inserted
+   * @param width the fewest columns that the table had at a write
    */
-  record Given(BitSet columns, int newRowWidth) {}
+  record Given(BitSet columns, int width) {}
 
   private final ClientMemory memory;
   private Given given = new Given(new BitSet(), Integer.MAX_VALUE);
@@ -72,16 +72,14 @@ final class Draft {
     }
     BitSet columns = StaleWrites.columnsGivenBy(mutation, bound);
     columns.or(given.columns());
-    boolean inserts = !(mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete);
-    int width = inserts ? bound.fields().size() : Integer.MAX_VALUE;
-    given = new Given(columns, Math.min(given.newRowWidth(), width));
+    given = new Given(columns, Math.min(given.width(), bound.fields().size()));
   }
 
   /** Follows the saved table. Throws if that has lost a column to which values were written. */
   synchronized void commitTo(Relation.Table saved) {
     StaleWrites.checkNoneIsDropped(given.columns(), saved);
-    // Even a default is lost, since the fill of the column's successor has not seen the row.
-    if (StaleWrites.isFencedOff(given.newRowWidth(), saved)) {
+    // The copy that has taken the place of the table or a column has not seen these writes.
+    if (StaleWrites.isFencedOff(given.width(), saved)) {
       throw StaleWrites.conflict(saved);
     }
     follow(saved);

@@ -45,7 +45,11 @@ public record SearchPath(List<String> schemas, Catalog catalog) {
         schemas.stream()
             .filter(_ -> parts.size() == 1)
             .map(schema -> Schemas.fullName(schema, parts.getLast()));
-    return Stream.concat(onPath, Stream.of(found)).distinct().toList();
+    List<String> all = Stream.concat(onPath, Stream.of(found)).distinct().toList();
+    // An earlier one that exists has been passed over, as closed to the user.
+    return all.stream()
+        .filter(full -> all.indexOf(full) >= all.indexOf(found) || catalog.find(full).isEmpty())
+        .toList();
   }
 
   /** For a relation that should exist. If this node lacks it, the cluster says whether it does. */
