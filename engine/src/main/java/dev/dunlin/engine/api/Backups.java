@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <pre>
  * backup    checkpoint, on any node; hold, on every node; read, on any that holds the shard; release
- * restore   beginRestore; load each block, in any order; finishRestore
+ * restore   beginRestore; load each block, in any order; finishRestore; confirmRestore
  * </pre>
  */
 public interface Backups {
@@ -43,7 +43,7 @@ public interface Backups {
 
   void release(long backup);
 
-  /** Fails unless the cluster is new, or already holds an unfinished restore of this backup. */
+  /** Fails unless the cluster is new, or holds an unconfirmed restore of this backup. If that has finished, the answer says that nothing has changed. */
   CompletableFuture<Database.Defined> beginRestore(long backup, SavedCatalog catalog, long version);
 
   /** Saves a block. Loading one twice changes nothing. */
@@ -51,6 +51,9 @@ public interface Backups {
 
   CompletableFuture<Database.Defined> finishRestore(
       long backup, SavedCatalog catalog, Instant takenAt);
+
+  /** From now on, the same backup is refused like any other. */
+  CompletableFuture<Database.Defined> confirmRestore(long backup);
 
   /** How many views are yet to be built again. */
   int viewsToBuild();

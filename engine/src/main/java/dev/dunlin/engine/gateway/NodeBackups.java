@@ -122,6 +122,11 @@ final class NodeBackups implements Backups {
   }
 
   @Override
+  public CompletableFuture<Database.Defined> confirmRestore(long backup) {
+    return define(CompletableFuture.completedFuture(new RestoreStep.Confirm(backup)));
+  }
+
+  @Override
   public int viewsToBuild() {
     EpochCatalog now = epochCatalog.get();
     return (int)

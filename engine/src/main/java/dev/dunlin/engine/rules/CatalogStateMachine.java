@@ -96,6 +96,10 @@ public final class CatalogStateMachine {
   private long recapped;
   private long upgraded;
   private SavedCatalog.OldWrites restored = SavedCatalog.OldWrites.NONE;
+
+  /** The backup whose restore has finished and is not confirmed, or 0. */
+  private long unconfirmedRestore;
+
   private CatalogVersion catalog = CatalogVersion.EMPTY;
   private PartialVersions partialVersions = PartialVersions.NONE;
   private VersionClock clock = VersionClock.NONE;
@@ -183,6 +187,29 @@ public final class CatalogStateMachine {
         || controlRecord instanceof Command.Horizon);
   }
 
+  /** Gives false for a beginning that repeats a finished restore. */
+  private boolean restore(RestoreStep step, long version) {
+    boolean isRepeat = unconfirmedRestore != 0 && unconfirmedRestore == step.backup();
+    if (step instanceof RestoreStep.Begin && isRepeat) {
+      return false;
+    }
+    if (step instanceof RestoreStep.Confirm) {
+      unconfirmedRestore = isRepeat ? 0 : unconfirmedRestore;
+      return true;
+    }
+    catalog = Restores.apply(step, catalog, planner, version);
+    if (step instanceof RestoreStep.Finish finish) {
+      restoredHorizons.addAll(Restores.horizonsAfter(finish));
+      listener.forgetThrough(version);
+      if (catalog.level().isAtLeast(Level.V8)) {
+        restored = step.catalog().oldWrites();
+        upgraded = restored == SavedCatalog.OldWrites.NONE ? upgraded : version;
+        unconfirmedRestore = step.backup();
+      }
+    }
+    return true;
+  }
+
   /** All that the lasting notices so far have come to. */
   Bytes catalogSnapshot() {
     WireWriter out = new WireWriter();
@@ -192,6 +219,7 @@ public final class CatalogStateMachine {
     }
     if (catalog.level().isAtLeast(Level.V8)) {
       restored.write(out);
+      out.writeLong(unconfirmedRestore);
     }
     planner.write(out);
     viewChanges.write(out);
@@ -225,6 +253,7 @@ public final class CatalogStateMachine {
     }
     restored =
         level.isAtLeast(Level.V8) ? SavedCatalog.OldWrites.read(in) : SavedCatalog.OldWrites.NONE;
+    unconfirmedRestore = level.isAtLeast(Level.V8) ? in.readLong() : 0;
     planner = planners.apply(SharedPlanner.read(in));
     viewChanges = new ViewChanges(planner, listener);
     viewChanges.read(in);
@@ -472,16 +501,7 @@ public final class CatalogStateMachine {
       catalog = isNew ? catalog.holding(name.get(), holder) : catalog;
     } else if (definition instanceof Definition.Restore(RestoreStep step)) {
       Authorship.check(definition, author, catalog);
-      catalog = Restores.apply(step, catalog, planner, version);
-      if (step instanceof RestoreStep.Finish finish) {
-        restoredHorizons.addAll(Restores.horizonsAfter(finish));
-        listener.forgetThrough(version);
-        if (catalog.level().isAtLeast(Level.V8)) {
-          restored = step.catalog().oldWrites();
-          upgraded = restored == SavedCatalog.OldWrites.NONE ? upgraded : version;
-        }
-      }
-      listener.defined(ticket, version, true);
+      listener.defined(ticket, version, restore(step, version));
     } else if (definition instanceof Definition.Prepare || definition.viewsToBuild().isEmpty()) {
       edit(ticket, definition, author, version);
     } else if (definition instanceof Definition.Migrate) {

@@ -60,14 +60,21 @@ public final class Restore {
   private void fill(SavedCatalog catalog) throws InterruptedException {
     // Once begun, a cluster takes no other backup. So damage must be found before that.
     forEachBlock("checked", _ -> {});
-    var _ = members.call(BackupCall.beginRestore(backup, catalog, manifest.version()));
-    report.accept("all files are intact. Loading %,d rows".formatted(manifest.rows()));
-    forEachBlock("loaded", block -> members.call(BackupCall.load(backup, block)));
+    boolean loads = members.call(BackupCall.beginRestore(backup, catalog, manifest.version()));
+    if (loads) {
+      report.accept("all files are intact. Loading %,d rows".formatted(manifest.rows()));
+      forEachBlock("loaded", block -> members.call(BackupCall.load(backup, block)));
+    } else {
+      report.accept("an interrupted run has restored the tables, so nothing is loaded, and later changes stay");
+    }
     RestoredConnectors connectors = new RestoredConnectors(members, catalog.connectors());
-    finish(catalog);
-    report.accept("all tables are restored");
+    if (loads) {
+      finish(catalog);
+      report.accept("all tables are restored");
+    }
     connectors.describe(report);
     awaitViews();
+    var _ = members.call(BackupCall.confirmRestore(backup));
   }
 
   private void forEachBlock(String done, BlockTask task) throws InterruptedException {

@@ -77,6 +77,25 @@ class BackupCommandTest {
   }
 
   @Test
+  void aRestoreThatIsCutOffAfterItsLoadEndsOnceAndLoadsNothingAgain() throws Exception {
+    LocalCluster cluster = start("new", 3);
+    Consumer<String> cutting = line -> {
+      if (line.contains("all tables are restored")) {
+        throw new IllegalStateException("cut off");
+      }
+    };
+    assertThatThrownBy(() -> restoreFrom(cluster, saved.toString(), Map.of(), cutting)).hasMessage("cut off");
+    sql(cluster, "DELETE FROM accounts");
+    Path other = folder.resolve("other");
+    backUp(original, other).assertSuccess();
+    restore(cluster, other).assertFailure("a restore needs a new cluster");
+
+    assertThat(restore(cluster, saved).assertSuccess()).contains("nothing is loaded");
+    assertThat(sql(cluster, "TABLE accounts")).isEmpty();
+    restore(cluster, saved).assertFailure("a restore needs a new cluster");
+  }
+
+  @Test
   void aRestoredClusterOfAnotherSizeHasEverythingAndCanBeBackedUpAgain() throws Exception {
     LocalCluster larger = start("larger", 4, "--shards-per-node=4");
     assertThat(restore(larger, saved).assertSuccess()).contains("is restored", "268 rows");

@@ -1,13 +1,18 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.access.Access;
+import java.util.Map;
+import java.util.List;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 
-/** The two logged ends of a restore. Between them, the shards load the backup's rows. */
+/** The logged steps of a restore. Between the first two, the shards load the backup's rows. */
 public sealed interface RestoreStep {
   byte UNDATED_FINISH = 0;
   byte BEGIN = 1;
   byte FINISH = 2;
+  byte CONFIRM = 3;
 
   /** The backup's id. */
   long backup();
@@ -22,9 +27,18 @@ public sealed interface RestoreStep {
    */
   record Finish(long backup, SavedCatalog catalog, long takenMicros) implements RestoreStep {}
 
+  /** The command has seen the restore through, so another one is no repeat of it. */
+  record Confirm(long backup) implements RestoreStep {
+    @Override
+    public SavedCatalog catalog() {
+      return new SavedCatalog(Level.V8, 0, List.of(), Map.of(), Access.NONE, Connectors.NONE, List.of(), SavedCatalog.OldWrites.NONE);
+    }
+  }
+
   default void write(WireWriter out) {
     catalog().write(out.writeLong(backup()));
     switch (this) {
+      case Confirm _ -> out.writeByte(CONFIRM);
       case Begin begin -> out.writeByte(BEGIN).writeLong(begin.firstVersion());
       case Finish finish when finish.takenMicros() == 0 -> out.writeByte(UNDATED_FINISH);
       case Finish finish -> out.writeByte(FINISH).writeLong(finish.takenMicros());
@@ -35,8 +49,10 @@ public sealed interface RestoreStep {
     long backup = in.readLong();
     SavedCatalog catalog = SavedCatalog.read(in);
     int kind = in.readByte();
-    return kind == BEGIN
-        ? new Begin(backup, catalog, in.readLong())
-        : new Finish(backup, catalog, kind == FINISH ? in.readLong() : 0);
+    return switch (kind) {
+      case BEGIN -> new Begin(backup, catalog, in.readLong());
+      case CONFIRM -> new Confirm(backup);
+      default -> new Finish(backup, catalog, kind == FINISH ? in.readLong() : 0);
+    };
   }
 }

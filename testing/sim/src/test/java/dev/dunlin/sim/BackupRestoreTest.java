@@ -205,6 +205,14 @@ class BackupRestoreTest {
               && rows(List.of(answer.rows())).equals(saved.rowsOf(table)),
           () -> "%s has %s in place of %s".formatted(table.name(), answer, saved.rowsOf(table)));
     }
+
+    Function<Database, CompletableFuture<Database.Defined>> repeat =
+        node -> node.backups().beginRestore(BACKUP, saved.catalog(), saved.version());
+    RESTORES_ARE_WHOLE.require(!insist(cluster, repeat).changed(), () -> "a repeat began anew");
+    insist(cluster, node -> node.backups().confirmRestore(BACKUP));
+    RESTORES_ARE_WHOLE.require(
+        insist(cluster, node -> repeat.apply(node).thenApply(_ -> false).exceptionallyCompose(BackupRestoreTest::passIfFinished)),
+        () -> "a confirmed restore was repeated");
   }
 
   private static CompletableFuture<Boolean> passIfFinished(Throwable failure) {

@@ -85,13 +85,14 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
   }
 
   /** Gives the first version of the restore. */
-  public static BackupCall<Long> beginRestore(long backup, SavedCatalog catalog, long version) {
+  /** Gives false if an earlier run has restored the tables. */
+  public static BackupCall<Boolean> beginRestore(long backup, SavedCatalog catalog, long version) {
     return new BackupCall<>(
         out -> {
           catalog.write(out.writeByte('B').writeLong(backup));
           out.writeLong(version);
         },
-        WireReader::readLong);
+        WireReader::readBoolean);
   }
 
   public static BackupCall<Boolean> load(long backup, BackupBlock block) {
@@ -106,6 +107,10 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
           out.writeLong(takenAt.toEpochMilli());
         },
         WireReader::readLong);
+  }
+
+  public static BackupCall<Long> confirmRestore(long backup) {
+    return new BackupCall<>(out -> out.writeByte('E').writeLong(backup), WireReader::readLong);
   }
 
   public static BackupCall<ViewsLeft> viewsToBuild() {
@@ -142,13 +147,14 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
       case 'B' ->
           answering(
               backups.beginRestore(in.readLong(), SavedCatalog.read(in), in.readLong()),
-              BackupCall::writeVersion);
+              (begun, out) -> out.writeBoolean(begun.changed()));
       case 'L' -> answering(backups.load(in.readLong(), BackupBlock.read(in)), (_, _) -> {});
       case 'F' ->
           answering(
               backups.finishRestore(
                   in.readLong(), SavedCatalog.read(in), Instant.ofEpochMilli(in.readLong())),
               BackupCall::writeVersion);
+      case 'E' -> answering(backups.confirmRestore(in.readLong()), BackupCall::writeVersion);
       case 'V' ->
           answering(
               CompletableFuture.completedFuture(ViewsLeft.of(database)),
