@@ -12,4 +12,6 @@
 
 **Test.** `SubscriberMigrationsTest`, seen to fail with both symptoms.
 
-**Cost.** A reconnection also ends at the drop of an added column that the subscriber never had.
+**A gap.** A reconnection also ended at a change of an added column that the subscriber never had. After such a refusal the client now tries once more with its stamp, and the node judges only the columns that this names. The request has its version inverted, so an older node refuses just that call. `aJavaSubscriberOutlivesColumnsThatItNeverKnew` was seen to fail.
+
+**Cost.** Released clients still end there, and so does one whose table has had over 32 migrations.

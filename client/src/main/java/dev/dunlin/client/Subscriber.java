@@ -29,7 +29,8 @@ public final class Subscriber implements AutoCloseable {
   private record Waiting(Changes changes, long bytes) {}
 
   /** One attempt: a subscription on one node. */
-  private record Stream(Connection connection, long call, long openedAtNanos) {}
+  private record Stream(
+      Connection connection, long call, Request.Subscribe request, long openedAtNanos) {}
 
   private final Nodes nodes;
   private final RelationInfo relation;
@@ -44,6 +45,10 @@ public final class Subscriber implements AutoCloseable {
   private @Nullable Stream stream;
   private @Nullable Retries retries;
   private @Nullable SqlException failure;
+
+  /** Why a reconnection with no stamp has failed, while one with a stamp is tried. */
+  private @Nullable SqlException refusal;
+
   private long waitingBytes;
   private long partBytes;
   private int uncreditedBytes;
@@ -101,7 +106,7 @@ public final class Subscriber implements AutoCloseable {
     }
     try {
       Connection connection = attempts().nextConnection();
-      Stream opened = new Stream(connection, connection.newCall(), System.nanoTime());
+      Stream opened = new Stream(connection, connection.newCall(), resumePoint, System.nanoTime());
       stream = opened;
       uncreditedBytes = 0;
       connection.send(opened.call(), new Request.AskCauses());
@@ -141,6 +146,7 @@ public final class Subscriber implements AutoCloseable {
 
   private void accept(Changes part, int bytes) {
     retries = null;
+    refusal = null;
     uncreditedBytes += bytes;
     if (!part.rows().isEmpty()) {
       parts.add(part);
@@ -206,13 +212,30 @@ public final class Subscriber implements AutoCloseable {
     if (ended.connection().wasReadyAfter(ended.openedAtNanos())) {
       attempts.extendBy(System.nanoTime() - ended.openedAtNanos());
     }
+    if (ended.request().isReconnection()
+        && resumePoint.stamp() != relation.stamp()
+        && mayBeOverOtherColumns(error)) {
+      refusal = error;
+      resumePoint =
+          new Request.Subscribe(
+              relation.id(), false, resumePoint.version(), relation.stamp(), true);
+      Thread.startVirtualThread(this::open);
+      return;
+    }
+    SqlException told = refusal == null || Retries.isPassing(error) ? error : refusal;
     Thread.startVirtualThread(() -> {
       if (attempts.pauseAfter(error)) {
         open();
       } else {
-        end(error);
+        end(told);
       }
     });
+  }
+
+  /** Only the stamp can show a node that a changed column is none of this subscriber's. */
+  private boolean mayBeOverOtherColumns(SqlException error) {
+    return relation.isTable()
+        && List.of(SqlState.DATATYPE_MISMATCH, SqlState.VERSION_TOO_OLD).contains(error.state());
   }
 
   /** The deadline counts from the first failure after the last sign of life. */

@@ -70,19 +70,35 @@ public sealed interface Request {
     }
   }
 
-  /** Starts with a snapshot at {@code version} or later, or else with the changes after it. */
-  record Subscribe(RelationId relation, boolean snapshot, long version, long stamp)
+  /**
+   * Starts with a snapshot at {@code version} or later, or else with the changes after it.
+   *
+   * @param isReconnection whether its columns fitted the relation at {@code version}. With no
+   *     stamp, a node can judge that after any number of migrations, but must assume that it knows
+   *     every column. With a stamp, the version is written inverted, which older nodes refuse
+   */
+  record Subscribe(
+      RelationId relation, boolean snapshot, long version, long stamp, boolean isReconnection)
       implements Request {
     public Subscribe(RelationId relation, boolean snapshot, long version) {
       this(relation, snapshot, version, 0);
     }
 
-    /**
-     * A subscriber that has lost its node sends no stamp. Its columns fitted the relation at {@code
-     * version}, which a node can judge after any number of migrations.
-     */
-    public boolean isReconnection() {
-      return !snapshot && stamp == 0;
+    public Subscribe(RelationId relation, boolean snapshot, long version, long stamp) {
+      this(relation, snapshot, version, stamp, !snapshot && stamp == 0);
+    }
+
+    public boolean isStampedReconnection() {
+      return isReconnection && stamp != 0;
+    }
+
+    private static Subscribe read(WireReader in) {
+      Subscribe sent =
+          new Subscribe(
+              new RelationId(in.readInt()), in.readBoolean(), in.readLong(), Frames.readStamp(in));
+      return !sent.snapshot && sent.stamp != 0 && sent.version < -1
+          ? new Subscribe(sent.relation, false, ~sent.version, sent.stamp, true)
+          : sent;
     }
   }
 
@@ -136,7 +152,10 @@ public sealed interface Request {
         out.writeByte('S')
             .writeInt(subscribe.relation().number())
             .writeBoolean(subscribe.snapshot())
-            .writeLong(subscribe.version());
+            .writeLong(
+                subscribe.isStampedReconnection()
+                    ? ~subscribe.version()
+                    : Math.max(-1, subscribe.version()));
         Frames.writeStamp(subscribe.stamp(), out);
       }
       case Backup backup ->
@@ -172,12 +191,7 @@ public sealed interface Request {
                   new Bytes(in.readBytes()),
                   Frames.readStamp(in),
                   tag == 'A');
-          case 'S' ->
-              new Subscribe(
-                  new RelationId(in.readInt()),
-                  in.readBoolean(),
-                  in.readLong(),
-                  Frames.readStamp(in));
+          case 'S' -> Subscribe.read(in);
           case 'C' -> {
             int bytes = in.readInt();
             yield bytes < 0 ? new AskCauses() : new Credit(bytes);

@@ -43,7 +43,10 @@ public interface Backups {
 
   void release(long backup);
 
-  /** Fails unless the cluster is new, or holds an unconfirmed restore of this backup. If that has finished, the answer says that nothing has changed. */
+  /**
+   * Fails unless the cluster is new, or holds an unconfirmed restore of this backup. If that has
+   * finished, the answer says that nothing has changed.
+   */
   CompletableFuture<Database.Defined> beginRestore(long backup, SavedCatalog catalog, long version);
 
   /** Saves a block. Loading one twice changes nothing. */

@@ -37,6 +37,7 @@ public final class ClientSubscription implements Subscription {
   private final Subscription inner;
   private final OptionalLong after;
   private final boolean keepsDescription;
+  private final Optional<List<Field>> known;
   private final Supplier<Catalog> catalogs;
   private volatile @Nullable Catalog checked;
   private volatile List<String> takenNames = List.of();
@@ -47,6 +48,7 @@ public final class ClientSubscription implements Subscription {
    * @param names the full names that the client's name could come to mean, as they are tried
    * @param keepsDescription whether the client is told nothing of that, and goes on with the name
    *     and the types that it knew at {@code after}
+   * @param known the columns that such a client has, if it has said which. Their types must fit
    */
   public ClientSubscription(
       Relation relation,
@@ -54,12 +56,14 @@ public final class ClientSubscription implements Subscription {
       Subscription whole,
       OptionalLong after,
       boolean keepsDescription,
+      Optional<List<Field>> known,
       Supplier<Catalog> catalogs) {
     this.relation = relation;
     this.names = names;
     this.inner = LiveColumns.of(relation, whole);
     this.after = after;
     this.keepsDescription = keepsDescription;
+    this.known = known;
     this.catalogs = catalogs;
   }
 
@@ -91,7 +95,7 @@ public final class ClientSubscription implements Subscription {
     long epoch = catalog.numbering().firstEpochFrom(after.getAsLong());
     ColumnHistory columns = catalog.names().columnsOf(relation);
     // The engine ends it at later changes of the columns that it has.
-    if (keepsDescription && checked == null && epoch < columns.retypedAt()) {
+    if (keepsDescription && known.isEmpty() && checked == null && epoch < columns.retypedAt()) {
       throw Migrations.columnsChanged(relation);
     }
     if (checked == null
@@ -100,17 +104,18 @@ public final class ClientSubscription implements Subscription {
       throw tooOld("the name \"%s\" may have meant another relation");
     }
     // Who is told the columns anew at a resume may hold values of any that the table ever had.
-    if (epoch < columns.reusedAt() && (checked == null || !keepsDescription)) {
+    if (known.isEmpty() && epoch < columns.reusedAt() && (checked == null || !keepsDescription)) {
       throw tooOld("the name of a column of \"%s\" meant another column");
     }
   }
 
   private void checkColumns(Catalog catalog) {
+    List<Field> held = known.orElse(relation.fields());
     if (catalog.find(relation.id()).orElse(null) instanceof Relation.Table table
-        && !table.fields().equals(relation.fields())) {
+        && !table.fields().equals(held)) {
       List<String> now = table.fields().stream().map(Field::name).toList();
-      for (int place = 0; place < relation.fields().size(); place++) {
-        String name = relation.fields().get(place).name();
+      for (int place = 0; place < held.size(); place++) {
+        String name = held.get(place).name();
         if (now.contains(name) && !now.get(place).equals(name)) {
           throw taken(name, "column of \"%s\"".formatted(table.name()));
         }

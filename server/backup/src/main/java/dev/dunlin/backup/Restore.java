@@ -65,7 +65,8 @@ public final class Restore {
       report.accept("all files are intact. Loading %,d rows".formatted(manifest.rows()));
       forEachBlock("loaded", block -> members.call(BackupCall.load(backup, block)));
     } else {
-      report.accept("an interrupted run has restored the tables, so nothing is loaded, and later changes stay");
+      report.accept(
+          "an interrupted run has restored the tables, so nothing is loaded, and later changes stay");
     }
     RestoredConnectors connectors = new RestoredConnectors(members, catalog.connectors());
     if (loads) {

@@ -79,12 +79,14 @@ class BackupCommandTest {
   @Test
   void aRestoreThatIsCutOffAfterItsLoadEndsOnceAndLoadsNothingAgain() throws Exception {
     LocalCluster cluster = start("new", 3);
-    Consumer<String> cutting = line -> {
-      if (line.contains("all tables are restored")) {
-        throw new IllegalStateException("cut off");
-      }
-    };
-    assertThatThrownBy(() -> restoreFrom(cluster, saved.toString(), Map.of(), cutting)).hasMessage("cut off");
+    Consumer<String> cutting =
+        line -> {
+          if (line.contains("all tables are restored")) {
+            throw new IllegalStateException("cut off");
+          }
+        };
+    assertThatThrownBy(() -> restoreFrom(cluster, saved.toString(), Map.of(), cutting))
+        .hasMessage("cut off");
     sql(cluster, "DELETE FROM accounts");
     Path other = folder.resolve("other");
     backUp(original, other).assertSuccess();

@@ -1,11 +1,11 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.plan.connect.Connectors;
-import dev.dunlin.plan.access.Access;
-import java.util.Map;
-import java.util.List;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.connect.Connectors;
+import java.util.List;
+import java.util.Map;
 
 /** The logged steps of a restore. Between the first two, the shards load the backup's rows. */
 public sealed interface RestoreStep {
@@ -31,7 +31,15 @@ public sealed interface RestoreStep {
   record Confirm(long backup) implements RestoreStep {
     @Override
     public SavedCatalog catalog() {
-      return new SavedCatalog(Level.V8, 0, List.of(), Map.of(), Access.NONE, Connectors.NONE, List.of(), SavedCatalog.OldWrites.NONE);
+      return new SavedCatalog(
+          Level.V8,
+          0,
+          List.of(),
+          Map.of(),
+          Access.NONE,
+          Connectors.NONE,
+          List.of(),
+          SavedCatalog.OldWrites.NONE);
     }
   }
 

@@ -211,7 +211,13 @@ class BackupRestoreTest {
     RESTORES_ARE_WHOLE.require(!insist(cluster, repeat).changed(), () -> "a repeat began anew");
     insist(cluster, node -> node.backups().confirmRestore(BACKUP));
     RESTORES_ARE_WHOLE.require(
-        insist(cluster, node -> repeat.apply(node).thenApply(_ -> false).exceptionallyCompose(BackupRestoreTest::passIfFinished)),
+        insist(
+            cluster,
+            node ->
+                repeat
+                    .apply(node)
+                    .thenApply(_ -> false)
+                    .exceptionallyCompose(BackupRestoreTest::passIfFinished)),
         () -> "a confirmed restore was repeated");
   }
 

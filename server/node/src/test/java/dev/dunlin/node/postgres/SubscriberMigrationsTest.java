@@ -164,6 +164,20 @@ class SubscriberMigrationsTest {
   }
 
   @Test
+  void aJavaSubscriberOutlivesColumnsThatItNeverKnew() throws Exception {
+    CuttingProxy link = closedLater(new CuttingProxy(CLUSTER.port(2)));
+    Stream stream = cutOff(link, "u");
+    run(db, "ALTER TABLE u ADD j INT, ADD k INT");
+    run(db, "ALTER TABLE u DROP j");
+    link.setCut(false);
+    assertThat(outcomeAfter("INSERT INTO u VALUES (1, 7)", stream)).isEqualTo("7");
+    run(db, "ALTER TABLE u ALTER k TYPE BIGINT");
+    assertThat(outcomeAfter("INSERT INTO u VALUES (2, 8)", stream)).isEqualTo("8");
+    run(db, "ALTER TABLE u ALTER n TYPE BIGINT");
+    assertThat(outcomeAfter("INSERT INTO u VALUES (3, 9)", stream)).isEqualTo("42804");
+  }
+
+  @Test
   void aSubscriberThatIsBehindGetsNoVersionPastASwapThoughItsTableIsDropped() throws Exception {
     Stream stream = sql("", "t");
     var _ = stream.next();

@@ -539,7 +539,7 @@ public final class DirectSession {
   }
 
   /** A relation, with its columns as they were when the client described it. */
-  private record Described(Relation relation, List<Field> columns) {}
+  record Described(Relation relation, List<Field> columns) {}
 
   private Relation stored(RelationId id, Catalog catalog) {
     Relation relation =
@@ -571,15 +571,18 @@ public final class DirectSession {
             "The cluster has gone back to before it was created or altered, or it has been altered too often since. Describe it again.");
   }
 
-  private Relation findToFollow(Request.Subscribe request, Catalog catalog) {
-    if (request.isReconnection()) {
-      return stored(request.relation(), catalog);
+  private Described findToFollow(Request.Subscribe request, Catalog catalog) {
+    if (request.isReconnection() && request.stamp() == 0) {
+      Relation relation = stored(request.relation(), catalog);
+      return new Described(relation, relation.fields());
     }
     Described found = find(request.relation(), request.stamp(), catalog);
-    if (!Migrations.fitsSubscribersOf(found.columns(), found.relation().fields())) {
+    int added = RelationStamps.addedSince(found.relation(), request.stamp(), catalog);
+    List<Field> known = found.columns().subList(0, found.columns().size() - added);
+    if (!Migrations.fitsSubscribersOf(known, found.relation().fields())) {
       throw Migrations.columnsChanged(found.relation());
     }
-    return found.relation();
+    return new Described(found.relation(), known);
   }
 
   private static void checkName(String name) {

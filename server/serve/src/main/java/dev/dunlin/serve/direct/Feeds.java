@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -54,11 +55,12 @@ final class Feeds {
     }
   }
 
-  void start(long call, Supplier<Relation> finding, Request.Subscribe request) {
+  void start(long call, Supplier<DirectSession.Described> finding, Request.Subscribe request) {
     if (!announced.remove(call)) {
       return;
     }
-    Relation relation = finding.get();
+    DirectSession.Described found = finding.get();
+    Relation relation = found.relation();
     principal.check(Privilege.SELECT, relation);
     if (feeds.size() == FEEDS_MAX) {
       throw new SqlException(
@@ -85,6 +87,7 @@ final class Feeds {
                 failedRows.applyTo(subscription, database, request.snapshot()),
                 after,
                 request.isReconnection(),
+                Optional.of(found.columns()).filter(_ -> request.isStampedReconnection()),
                 database::catalog),
             principal.guard(List.of(relation)),
             failedRows);

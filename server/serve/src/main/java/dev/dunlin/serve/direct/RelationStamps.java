@@ -52,6 +52,15 @@ final class RelationStamps {
         .findFirst();
   }
 
+  /** How many of {@link #columnsOf}, at its end, were added after the stamp was given. */
+  static int addedSince(Relation relation, long stamp, Catalog catalog) {
+    return catalog.migrations().shapesOf(relation).reversed().stream()
+        .mapToInt(shape -> all(relation, shape, catalog).reversed().indexOf(stamp))
+        .filter(count -> count >= 0)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** One for each number of added columns that it may have had in this shape, fewest first. */
   private static List<Long> all(Relation relation, Migrations.Shape shape, Catalog catalog) {
     long version = firstVersion(relation, catalog);

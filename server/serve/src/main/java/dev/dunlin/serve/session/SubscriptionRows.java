@@ -109,6 +109,7 @@ final class SubscriptionRows implements Rows {
                 snapshot),
             statement.after(),
             false,
+            Optional.empty(),
             session.database()::catalog);
     subscription.reportProgressEvery(TimeUnit.NANOSECONDS.toMillis(IDLE_PROGRESS_NANOS) / 4);
     if (statement.after().isEmpty() && !snapshot) {
