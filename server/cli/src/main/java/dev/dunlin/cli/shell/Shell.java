@@ -44,13 +44,6 @@ public final class Shell implements AutoCloseable {
       FROM information_schema.tables
       WHERE table_schema NOT IN ('pg_catalog', 'information_schema') ORDER BY 1
       """;
-  private static final String LIST_COLUMNS =
-      """
-      SELECT attname AS name, format_type(atttypid, atttypmod) AS type,
-        CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS nullable
-      FROM pg_catalog.pg_attribute
-      WHERE attrelid = '%s'::regclass AND NOT attisdropped ORDER BY attnum
-      """;
   private static final String HELP =
       """
       End each statement with a semicolon. Ctrl-C cancels one, or ends a SUBSCRIBE.
@@ -225,7 +218,14 @@ public final class Shell implements AutoCloseable {
       query(LIST_RELATIONS);
     } else if (command.startsWith("\\d ")) {
       String name = command.substring("\\d ".length()).strip();
-      query(LIST_COLUMNS.formatted(connection.escapeLiteral(name)));
+      query(
+          """
+          SELECT attname AS name, format_type(atttypid, atttypmod) AS type,
+            CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS nullable
+          FROM pg_catalog.pg_attribute
+          WHERE attrelid = '%s'::regclass AND NOT attisdropped ORDER BY attnum
+          """
+              .formatted(connection.escapeLiteral(name)));
     } else {
       throw new SQLException(command + " is not supported: \\? lists what is", "0A000");
     }
