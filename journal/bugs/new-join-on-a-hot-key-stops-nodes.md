@@ -8,7 +8,8 @@ Found by an independent tester (a model) of the core.
 
 **Fix.** A table is also large if its rows, at the width of its widest, would take 1/16 of a heap. That width is already saved with the rows. It is at least 1 kB, and comes from the coordinator's shard.
 The first try took 1 kB for rows of plain numbers too. A view in `WholeVersionsTest` was then built in steps, and no longer flooded as that test needs. Such tables now count with their true width.
+It also took 1 kB for short texts, so a view in `CarelessTest` was refused where it had gone live. A shard that has seen all of a table's rows now goes by their true width.
 
 **Test.** `FloodTest.aTableIsLargeByItsBytesToo`, which was seen to fail.
 
-**Cost.** On small heaps, tables with texts are backfilled in steps from fewer rows on: about 16,000 in all at 256 MB. A read no longer takes such a table for the small side of a lookup. Nothing was timed.
+**Cost.** On small heaps, after a restart, tables with texts are backfilled in steps from fewer rows on: about 16,000 in all at 256 MB. A read no longer takes such a table for the small side of a lookup. Nothing was timed.

@@ -77,7 +77,7 @@ final class Table {
     horizon = state.newHorizon();
     definition = RowIds.stored(declared);
     rows = new TableRows(definition, horizon);
-    widestRow = new WidestRow(definition.id(), state);
+    widestRow = new WidestRow(definition.id(), state, rows.scanCostRows() == 0);
     noTombstones = Tombstones.none(definition);
     tombstones =
         definition.options().revision().isPresent() ? new Tombstones(definition, state) : null;
@@ -139,7 +139,7 @@ final class Table {
     return rows.estimatedSize()
         * (types.stream().allMatch(Type::heldAsLong)
             ? Long.BYTES * (types.size() + 1L)
-            : widestRowBytes());
+            : Math.min(widestRow.seenBytes(), widestRowBytes()));
   }
 
   long widestRowBytes() {

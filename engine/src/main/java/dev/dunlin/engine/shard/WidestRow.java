@@ -21,7 +21,11 @@ final class WidestRow {
   private final RowSet stored;
   private long bytes = NARROW_BYTES;
 
-  WidestRow(RelationId table, LsmTree state) {
+  /** Exact even for narrow rows, but not saved. It is past any row if earlier ones are unknown. */
+  private long seenBytes;
+
+  WidestRow(RelationId table, LsmTree state, boolean isEmpty) {
+    seenBytes = isEmpty ? 0 : Long.MAX_VALUE;
     stored = state.open(Store.WIDTHS.number(table.number()), Store.SMALL).withoutPastVersions();
     stored
         .latest()
@@ -36,8 +40,13 @@ final class WidestRow {
     return bytes;
   }
 
+  long seenBytes() {
+    return seenBytes;
+  }
+
   void note(long epoch, Batch changes) {
     long widest = RowBytes.widest(changes);
+    seenBytes = Math.max(seenBytes, widest);
     if (widest > bytes) {
       bytes = 2 * Long.highestOneBit(widest - 1);
       stored.add(epoch, Batch.inserts(List.of(new LongColumn(new long[] {bytes})), 1));
