@@ -84,7 +84,6 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
     return new BackupCall<>(out -> out.writeByte('X').writeLong(backup), _ -> true);
   }
 
-  /** Gives the first version of the restore. */
   /** Gives false if an earlier run has restored the tables. */
   public static BackupCall<Boolean> beginRestore(long backup, SavedCatalog catalog, long version) {
     return new BackupCall<>(
