@@ -8,6 +8,8 @@
 
 **Fix.** `regclass` finds sequences by name and by OID. `pg_attribute` has the array's OID, and `format_type` keeps its elements' length.
 
+The first fix stopped there, and reflection then failed at `json_build_object`. Queries of the catalog now have it, for whole numbers and booleans.
+
 **Test.** `DumpTest.aColumnsSequenceCanBeLookedUp`, and the array case of `aDumpMeansTheSame`.
 
 **Cost.** None.

@@ -111,8 +111,8 @@ class DumpTest {
     assertThat(
             rows(
                 db,
-                "SELECT seqstart FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('t', 'id')::regclass::oid"))
-        .containsExactly("100");
+                "SELECT json_build_object('start', seqstart, 'cycle', seqcycle) FROM pg_sequence WHERE seqrelid = pg_get_serial_sequence('t', 'id')::regclass::oid"))
+        .containsExactly("{\"start\" : 100, \"cycle\" : false}");
     assertThat(rows(db, "SELECT 't_id_seq'::regclass::oid::regclass::text"))
         .containsExactly("t_id_seq");
   }

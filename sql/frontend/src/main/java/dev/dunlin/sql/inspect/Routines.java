@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.StringJoiner;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ record Routines(Frame frame) {
                       .orElse(null))
           .as(sort);
     }
+    if (name.equals("json_build_object")) {
+      return new Value(Sort.of(Type.of(Type.Kind.JSON)), () -> jsonObject(Value.getAll(arguments)));
+    }
     Optional<SystemCatalog.Routine> own =
         ArrayRoutines.find(name, arguments.stream().map(Value::sort).toList())
             .or(() -> frame.inspection.catalog.routine(name));
@@ -71,6 +75,20 @@ record Routines(Frame frame) {
               ? Errors.unsupported(node, name + "()")
               : error.at(Errors.position(node)));
     }
+  }
+
+  /** SQLAlchemy reads an identity's options with it. */
+  private static String jsonObject(List<@Nullable Object> arguments) {
+    StringJoiner members = new StringJoiner(", ", "{", "}");
+    for (int at = 0; at < arguments.size(); at += 2) {
+      Object value = at + 1 < arguments.size() ? arguments.get(at + 1) : "";
+      if (!(arguments.get(at) instanceof String key && key.matches("\\w+"))
+          || !(value == null || value instanceof Long || value instanceof Boolean)) {
+        throw SqlException.notSupported("function json_build_object");
+      }
+      members.add("\"" + key + "\" : " + value);
+    }
+    return members.toString();
   }
 
   private Value ordinary(String name, List<Value> arguments) {
