@@ -97,6 +97,7 @@ public final class Engine {
 
   private long ticks;
   private int outOfTouchTicks;
+  private @Nullable Roster newest;
   private @Nullable Seat seat;
   private @Nullable Custody custody;
   private @Nullable TermRuntime run;
@@ -153,7 +154,7 @@ public final class Engine {
             environment.observer());
     migrationReplicas = new MigrationReplicas(environment, localShards, new FromShadows());
     resourcePressure = new ResourcePressure(environment, localShards);
-    diskReports = new DiskReports(resourcePressure, environment.eventLoop());
+    diskReports = new DiskReports(resourcePressure, environment);
     rollCall = new RollCall(environment.eventLoop(), process, () -> seat);
     majority = new Majority(rollCall, localShards.catalogHistory());
   }
@@ -248,6 +249,7 @@ public final class Engine {
     WireReader in = Envelope.open(message);
     Envelope envelope = Envelope.of(message);
     long theirs = in.readLong();
+    standDownIfSpent();
     if (envelope == Envelope.MEMBERSHIP) {
       throw new MalformedException("it belongs on the control lane");
     } else if (theirs > rosterNumber) {
@@ -327,6 +329,7 @@ public final class Engine {
     // What has gathered belongs to the last roster.
     log.flush();
     rosterNumber = roster.number();
+    newest = roster;
     if (seat != null && seat.roster.routing() != roster.routing()) {
       endRun();
     }
@@ -381,6 +384,16 @@ public final class Engine {
   private void standDownIfCutOff() {
     outOfTouchTicks = seat == null || membership.isInTouch() ? 0 : outOfTouchTicks + 1;
     if (outOfTouchTicks > OUT_OF_TOUCH_TICKS_MAX) {
+      standDown();
+      askForNewTerms();
+    }
+  }
+
+  /** Called for each message, since the rest of a disk can go long before the next tick. */
+  private void standDownIfSpent() {
+    if (evacuation.reviewSpent(seat)
+        && seat != null
+        && seat.roster.member(seat.self).filter(Member::canFollow).isPresent()) {
       standDown();
       askForNewTerms();
     }
@@ -464,6 +477,7 @@ public final class Engine {
     workerTimes.tick(seat == null ? List.of() : seat.ring.ownedBy(seat.self));
     gateway.events().tick();
     standDownIfCutOff();
+    standDownIfSpent();
     pauseForCatchUp();
     migrationReplicas.tick();
     membership.setOpenEpoch(localShards.catalogHistory().current());
@@ -481,12 +495,15 @@ public final class Engine {
     }
     if (seat != null) {
       diskReports.sendIfFollower(seat);
+    } else if (newest != null && evacuation.isOutForDisk()) {
+      diskReports.sendIfNextInLine(newest, address);
     }
     if (guest != null) {
       guest.cluster.advance();
     }
     if (run != null && seat != null) {
       run.epochs().diskFull().setFollowersShortages(diskReports.shortages(seat));
+      resourcePressure.setAbsentDiskRoomBytes(diskReports.absentRoomBytes(seat));
       run.queueTurn();
       run.epochs()
           .commonEpoch()

@@ -8,6 +8,7 @@ import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.membership.Fitness;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ final class Evacuation {
   private boolean isStarved;
   private boolean isOutForDisk;
   private boolean isOutForHeap;
+  private boolean isSpent;
+  private boolean cannotLoad;
   private long fullDiskTicks;
   private long fullHeapTicks;
   private long restMillis = FIRST_REST_MILLIS;
@@ -61,6 +64,42 @@ final class Evacuation {
   void tick(@Nullable Seat seat, ResourcePressure pressure) {
     reviewDisk(seat, pressure);
     reviewHeap(seat, pressure);
+    if (cannotLoad != environment.disks().room().holdsUpAnOwner()) {
+      cannotLoad = !cannotLoad;
+      announce(
+          cannotLoad
+              ? "this node hands its shards over: its disk has no room for their copies"
+              : "no shard waits for this node's disk any longer");
+    }
+  }
+
+  boolean isOutForDisk() {
+    return isOutForDisk;
+  }
+
+  /**
+   * Whether the node must take nothing more for its replicas. A new replica gets all that is not
+   * yet in a safe checkpoint, and that cannot wait for room. If it stopped a node that was taken
+   * back for its vote, the reads would stop too.
+   */
+  boolean reviewSpent(@Nullable Seat seat) {
+    boolean isNowSpent =
+        environment.disks().room().isInLastMargin(isSpent)
+            && isOutForDisk
+            && (isSpent || seat == null || onlyCatchesUp(seat));
+    if (isSpent != isNowSpent) {
+      isSpent = isNowSpent;
+      announce(
+          isSpent
+              ? "this node keeps no replica: its disk is full. Writes need three other nodes, or room here"
+              : "this node's disk has room for replicas again");
+    }
+    return isSpent;
+  }
+
+  private static boolean onlyCatchesUp(Seat seat) {
+    Holdings holdings = Holdings.of(seat.roster, seat.self);
+    return holdings.owned() == 0 && holdings.copying() > 0;
   }
 
   void reviewCpu(@Nullable Seat seat, Starvation.Reading reading) {
@@ -135,7 +174,7 @@ final class Evacuation {
   }
 
   private void publish() {
-    membership.setFitness(isOutForDisk ? Fitness.FULL : health);
-    membership.setSlow(isStraggling || isStarved || isOutForHeap);
+    membership.setFitness(isSpent ? Fitness.SPENT : isOutForDisk ? Fitness.FULL : health);
+    membership.setSlow(isStraggling || isStarved || isOutForHeap || cannotLoad);
   }
 }

@@ -49,6 +49,8 @@ final class Bulletin {
         changes.add(member.address() + " is draining");
       } else if (member.stopping() && !old.get().stopping()) {
         changes.add(member.address() + " is stopping");
+      } else if (member.spent() != old.get().spent()) {
+        changes.add(member.address() + (member.spent() ? " has no disk left" : " has disk again"));
       } else if (member.slow() != old.get().slow()) {
         changes.add(member.address() + (member.slow() ? " is slow" : " is no longer slow"));
       }

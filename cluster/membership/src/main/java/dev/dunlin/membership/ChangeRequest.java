@@ -73,6 +73,24 @@ record ChangeRequest(
         .anyMatch(it -> it.about().equals(node) && it.trouble() != Trouble.LATE);
   }
 
+  ChangeRequest seatOnly() {
+    return new ChangeRequest(
+        process,
+        sequence,
+        seat,
+        Fitness.WELL,
+        false,
+        false,
+        false,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        OptionalLong.empty(),
+        List.of(),
+        List.of());
+  }
+
   ChangeRequest numbered(long number) {
     return new ChangeRequest(
         process,

@@ -39,6 +39,7 @@ final class Evidence {
   private final Set<NodeId> stop = new TreeSet<>();
   private final Map<NodeId, Boolean> remove = new TreeMap<>();
   private final Map<NodeId, Boolean> slow = new TreeMap<>();
+  private final Map<NodeId, Boolean> spent = new TreeMap<>();
   private final List<Terms.Loss> losses = new ArrayList<>();
   private boolean renew;
 
@@ -60,6 +61,9 @@ final class Evidence {
       changeRequest.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
       if (changeRequest.changesSlow()) {
         slow.put(member.get().id(), !member.get().slow());
+      }
+      if (member.get().spent() != (changeRequest.fitness() == Fitness.SPENT)) {
+        spent.put(member.get().id(), !member.get().spent());
       }
       if (changeRequest.stopping()) {
         stop.add(member.get().id());
@@ -165,6 +169,7 @@ final class Evidence {
         seated.values().stream()
             .flatMapToLong(changeRequest -> changeRequest.commonEpoch().stream())
             .min();
-    return new Facts(started, down, drain, stop, remove, slow, complete, warm, commonEpoch, renew);
+    return new Facts(
+        started, down, drain, stop, remove, slow, spent, complete, warm, commonEpoch, renew);
   }
 }

@@ -11,5 +11,7 @@ public enum Fitness {
   STUCK,
 
   /** Its disk is nearly full, and most others have room. */
-  FULL
+  FULL,
+  /** Its disk cannot take what a replica has to. It may still be needed for its vote. */
+  SPENT
 }

@@ -92,6 +92,7 @@ public final class Membership {
   private boolean startedAsNewcomer;
 
   private boolean wasNamed;
+  private boolean wasSeated;
   private boolean isRemoved;
   private long askedMillis = Self.LONG_AGO;
   private long seedsAskedMillis = Self.LONG_AGO;
@@ -280,7 +281,7 @@ public final class Membership {
 
   /** Whether a roster has named this process, and the newest does not. */
   boolean isVotedOut() {
-    return wasNamed
+    return wasSeated
         && sitting != null
         && (sitting.view.seat.isEmpty() || rival.known().isPresent());
   }
@@ -507,16 +508,20 @@ public final class Membership {
             .map(stored -> view.memberAt(self.address()).map(Member::id).orElse(stored));
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
     isRemoved = isDropped && !isInterim;
+    // It may have been voted out before it heard of the roster that named it.
+    Optional<Member> named =
+        view.memberAt(self.address()).filter(own -> own.lastProcess() == self.process());
     Optional<NodeId> member =
         isDropped
             ? before
-            : view.seat
+            : named
                 .map(Member::id)
                 .or(() -> before)
                 .or(() ->
                     roster.memberAt(self.address()).filter(_ -> startedAsNewcomer).map(Member::id));
     file.replace(new RosterFile.Contents(roster, isInterim, member, acceptorState));
-    wasNamed |= view.seat.isPresent();
+    wasSeated |= view.seat.isPresent();
+    wasNamed |= named.isPresent();
     Memory ofDisk = self.origin().isCopy() ? Memory.COPIED : Memory.UNVERIFIED;
     // At the founding every disk is blank, with nothing to have forgotten.
     Memory memory =

@@ -163,7 +163,9 @@ final class Petitioner {
         fitness,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
         view.seat.filter(seat -> seat.slow() != slow).isPresent(),
-        needsSuccessor || !lost.isEmpty(),
+        needsSuccessor
+            || !lost.isEmpty()
+            || view.seat.filter(seat -> seat.spent() != (fitness == Fitness.SPENT)).isPresent(),
         lost,
         watch.complaints(),
         complete,

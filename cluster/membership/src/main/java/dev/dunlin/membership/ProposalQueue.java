@@ -189,6 +189,13 @@ final class ProposalQueue {
 
   private Evidence evidence(boolean mayGrow) {
     long now = view.self.now();
+    if (view.roster.number() == 1) {
+      // A founder that is not named counts as wiped from then on, so its wish for a seat stands.
+      filed.replaceAll((_, entry) ->
+          now - entry.millis() > PETITION_MILLIS
+              ? new Filed(entry.changeRequest().seatOnly(), now)
+              : entry);
+    }
     filed.values().removeIf(entry -> now - entry.millis() > PETITION_MILLIS);
     Map<String, ChangeRequest> changeRequests = new LinkedHashMap<>();
     filed.forEach((address, entry) -> changeRequests.put(address, entry.changeRequest()));

@@ -5,6 +5,7 @@ import dev.dunlin.overlay.Descent;
 import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +65,11 @@ final class Proposer {
   private long deferUntilMillis = Self.LONG_AGO;
   private long sentMillis;
 
+  /** All that have promised any of its ballots, and when the last of them first did. */
+  private final Set<String> heard = new HashSet<>();
+
+  private long heardMillis;
+
   Proposer(
       View view, ProposalQueue proposalQueue, Ballot promised, Consumer<Message.Chosen> chosen) {
     this.view = view;
@@ -109,6 +115,9 @@ final class Proposer {
     proposalQueue.file(from, promise.changeRequest());
     if (preparing.promises.add(from, promise.memory())) {
       preparing.lastNewMillis = view.self.now();
+      if (heard.add(from)) {
+        heardMillis = view.self.now();
+      }
       Optional<AcceptorState.Vote> vote = promise.acceptorState().vote();
       Ballot highest = preparing.highest.map(AcceptorState.Vote::ballot).orElse(Ballot.NONE);
       if (vote.isPresent() && vote.get().ballot().isAbove(highest)) {
@@ -156,7 +165,7 @@ final class Proposer {
       return;
     }
     // A founder that is not named counts as wiped from then on, and a majority of those could never
-    // vote again. Their change requests may have lapsed since they promised.
+    // vote again.
     if (view.roster.number() == 1
         && preparing.highest.isEmpty()
         && !proposalQueue.seatsMajority()) {
@@ -223,7 +232,10 @@ final class Proposer {
 
   private Message.Prepare prepareOf(Preparing preparing) {
     boolean hasQuorum = carries(preparing.promises, preparing.highest, proposalQueue.givenUp());
-    boolean isHeldUp = !hasQuorum && view.self.now() >= preparing.lastNewMillis + STRAGGLER_MILLIS;
+    // Proposers that get no quorum outbid each other, so one ballot may never last that long.
+    long newsMillis =
+        heard.stream().allMatch(preparing.promises::has) ? heardMillis : preparing.lastNewMillis;
+    boolean isHeldUp = !hasQuorum && view.self.now() >= newsMillis + STRAGGLER_MILLIS;
     return new Message.Prepare(
         preparing.ballot, hasQuorum, isHeldUp ? preparing.promises.awaited() : List.of());
   }

@@ -49,6 +49,81 @@ class RestartTest {
   }
 
   @Test
+  void aFounderThatStoodStillAfterItsPromiseDoesNotCountAsWiped() {
+    for (int seed = 0; seed < 100; seed++) {
+      World world = new World(seed, 3);
+      List<Host> hosts = world.pick(3);
+      Host still = hosts.get(0);
+      Host late = hosts.get(1);
+      Host wiped = hosts.get(2);
+      still.start();
+      wiped.start();
+      world.run(12_000);
+      still.pause(2_500);
+      world.run(1_000);
+      late.start();
+      while (world.newest().number() == 1) {
+        assertThat(world.now).isLessThan(60_000);
+        world.run(1);
+      }
+      restartEmpty(wiped);
+      world.await(20_000, world::isWhole);
+    }
+  }
+
+  @Test
+  void aJoinerThatNeverHeardOfItsSeatDoesNotCountAsWiped() {
+    for (int seed = 0; seed < 20; seed++) {
+      World world = withUnheardJoiner(seed);
+      world.hosts.subList(0, 2).forEach(RestartTest::restartEmpty);
+      world.await(20_000, world::isWhole);
+    }
+  }
+
+  @Test
+  void aJoinerThatLostItsFolderSinceItsSeatCountsAsWiped() {
+    for (int seed = 0; seed < 20; seed++) {
+      World world = withUnheardJoiner(seed);
+      restartEmpty(world.hosts.getLast());
+      world.hosts.subList(0, 2).forEach(RestartTest::restartEmpty);
+      world.assertStill(20_000);
+    }
+  }
+
+  /** A fifth member has been named and voted out, and knows of neither. */
+  private static World withUnheardJoiner(int seed) {
+    World world = World.running(seed, 4);
+    Host joiner = world.addJoiner(world.hosts.getLast());
+    world.drops =
+        (to, message) ->
+            to.equals(joiner)
+                && (message instanceof Message.Chosen || world.newest().members().size() == 5);
+    joiner.start();
+    world.await(20_000, () -> world.newest().members().size() == 5 && !world.isUp(joiner));
+    world.run(100);
+    world.drops = (_, _) -> false;
+    return world;
+  }
+
+  private static void restartEmpty(Host host) {
+    host.kill();
+    host.disk.restore(Map.of());
+    host.start();
+  }
+
+  @Test
+  void aColdStartSoonSaysWhomItWaitsForThoughProposersOutbidEachOther() {
+    for (int seed = 0; seed < 50; seed++) {
+      World world = World.running(seed, 5);
+      List<Host> back = world.pick(3);
+      world.hosts.forEach(Host::cutPower);
+      back.forEach(Host::start);
+      world.await(
+          6_000, () -> back.stream().allMatch(host -> host.membership().awaited().size() == 2));
+    }
+  }
+
+  @Test
   void aColdStartDoesWithoutNodesThatAreRemoved() {
     for (int seed = 0; seed < 20; seed++) {
       World world = World.running(seed, 9);

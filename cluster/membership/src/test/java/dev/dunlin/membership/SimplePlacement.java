@@ -31,7 +31,10 @@ final class SimplePlacement {
                 member.zone(),
                 process,
                 facts.drain().contains(id),
-                false));
+                false,
+                false,
+                false,
+                member.lastProcess()));
       }
     }
     int nextNumber = roster.nextNodeNumber();

@@ -162,6 +162,10 @@ final class Draft {
     return member(node).isUp();
   }
 
+  boolean canFollow(NodeId node) {
+    return member(node).canFollow();
+  }
+
   boolean isDraining(NodeId node) {
     return member(node).draining();
   }

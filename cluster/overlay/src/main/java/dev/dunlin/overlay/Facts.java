@@ -16,6 +16,7 @@ import java.util.Set;
  * @param stop members whose process has been told to end
  * @param remove members that an operator gives up, each with whether that is by force
  * @param slow for members that ask for a change of that mark, whether they are {@link Member#slow}
+ * @param spent the same for {@link Member#spent}
  * @param complete replicas that report holding all of a shard
  * @param warm successors that report having a shard's state in memory, and owners that have that of
  *     its halves
@@ -30,6 +31,7 @@ public record Facts(
     Set<NodeId> stop,
     Map<NodeId, Boolean> remove,
     Map<NodeId, Boolean> slow,
+    Map<NodeId, Boolean> spent,
     Set<Replica> complete,
     Set<Replica> warm,
     OptionalLong commonEpoch,
@@ -41,6 +43,7 @@ public record Facts(
           Set.of(),
           Set.of(),
           Set.of(),
+          Map.of(),
           Map.of(),
           Map.of(),
           Set.of(),

@@ -11,6 +11,8 @@ import dev.dunlin.core.NodeId;
  * @param draining whether its shards are being moved away, after which it leaves
  * @param stopping whether this process is handing over what it owns, after which it ends
  * @param slow whether this process has found that it holds the others up. It owns no shard
+ * @param spent whether this process has no disk left to follow a shard. It only votes
+ * @param lastProcess the last run that a roster has named, or {@link #DOWN} if none is known
  */
 public record Member(
     NodeId id,
@@ -20,7 +22,9 @@ public record Member(
     long process,
     boolean draining,
     boolean stopping,
-    boolean slow) {
+    boolean slow,
+    boolean spent,
+    long lastProcess) {
   public static final long DOWN = 0;
 
   /** A member that has not started yet. */
@@ -40,8 +44,26 @@ public record Member(
     this(id, address, machine, zone, process, draining, stopping, false);
   }
 
+  /** A member with room on its disk, and no earlier process. */
+  public Member(
+      NodeId id,
+      String address,
+      String machine,
+      String zone,
+      long process,
+      boolean draining,
+      boolean stopping,
+      boolean slow) {
+    this(id, address, machine, zone, process, draining, stopping, slow, false, process);
+  }
+
   public boolean isUp() {
     return process != DOWN;
+  }
+
+  /** Whether it can save a shard's inputs. */
+  public boolean canFollow() {
+    return isUp() && !spent;
   }
 
   /** Whether its shards are to get other owners. */
@@ -51,6 +73,6 @@ public record Member(
 
   /** Whether it may be given more. */
   public boolean isTaker() {
-    return isUp() && !isLeaving();
+    return canFollow() && !isLeaving();
   }
 }

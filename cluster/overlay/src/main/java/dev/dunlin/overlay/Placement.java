@@ -106,7 +106,9 @@ public final class Placement {
             facts.down().contains(id) ? Member.DOWN : member.process(),
             member.draining() || drained.contains(id),
             !facts.down().contains(id) && (member.stopping() || facts.stop().contains(id)),
-            slow.contains(id)));
+            slow.contains(id),
+            !facts.down().contains(id) && facts.spent().getOrDefault(id, member.spent()),
+            member.lastProcess()));
     for (Facts.Started started : facts.started()) {
       Optional<Member> known =
           draft.members.values().stream()

@@ -34,7 +34,7 @@ final class Repair {
     this.interrupted = interrupted;
     owned = draft.owned();
     takers = draft.takers();
-    up = draft.members.keySet().stream().filter(draft::isUp).toList();
+    up = draft.members.keySet().stream().filter(draft::canFollow).toList();
   }
 
   void run() {
@@ -48,7 +48,7 @@ final class Repair {
       group.active =
           safe
               && group.nodes.size() == Founding.GROUP_SIZE
-              && group.nodes.stream().allMatch(draft::isUp);
+              && group.nodes.stream().allMatch(draft::canFollow);
     }
   }
 
@@ -81,10 +81,15 @@ final class Repair {
 
   /**
    * An owner that restarted gives way to a complete replica, which may be warm and needs no copy.
+   * So does one that cannot load the shard: a successor would wait for its steps for ever.
    */
   private void chooseOwner(Draft.Group group) {
     NodeId owner = group.owner();
-    if (draft.isUp(owner) && (!interrupted.contains(owner) || group.complete.isEmpty())) {
+    boolean givesWay =
+        interrupted.contains(owner)
+            || !draft.canFollow(owner)
+            || (asksForRelief(owner) && !group.complete.contains(owner));
+    if (draft.isUp(owner) && (!givesWay || group.complete.isEmpty())) {
       return;
     }
 
@@ -92,6 +97,7 @@ final class Repair {
         .filter(draft::isUp)
         .min(
             Comparator.<NodeId, Boolean>comparing(node -> !group.complete.contains(node))
+                .thenComparing(node -> !draft.canFollow(node))
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
@@ -104,9 +110,15 @@ final class Repair {
         });
   }
 
+  /** Only a few members get the mark, so the request counts too. */
+  private boolean asksForRelief(NodeId node) {
+    return facts.slow().getOrDefault(node, draft.isSlow(node));
+  }
+
   private void fill(Draft.Group group) {
     for (NodeId node : List.copyOf(group.nodes)) {
-      if (!draft.isUp(node)) {
+      // A spent owner stays until a replica with the shard's data can take over.
+      if (!draft.isUp(node) || (!draft.canFollow(node) && !node.equals(group.owner()))) {
         seat(group, node);
       }
     }

@@ -10,7 +10,10 @@ import java.util.OptionalLong;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
+
+  /** Its members are never spent, and those that are down have no last process. */
+  private static final int FORMAT_7_VERSION = 5;
 
   /** It has no layout for a large cluster. */
   private static final int FORMAT_6_VERSION = 4;
@@ -60,7 +63,7 @@ public final class RosterCodec {
     boolean isReleased = version == RELEASED_VERSION;
     long cluster = in.readLong();
     long number = in.readLong();
-    List<Member> members = in.readList(each -> readMember(each, isReleased));
+    List<Member> members = in.readList(each -> readMember(each, version));
     List<Shard> shards = in.readList(each -> readShard(each, isReleased));
     int gridWidth = in.readInt();
     boolean standby = in.readBoolean();
@@ -83,7 +86,7 @@ public final class RosterCodec {
         isReleased ? 0 : in.readLong(),
         version >= FORMAT_6_VERSION ? readDescent(in) : Descent.NONE,
         version >= FORMAT_6_VERSION ? readNodes(in) : List.of(),
-        version == FORMAT_VERSION
+        version >= FORMAT_7_VERSION
             ? new LargeLayout(in.readInt(), in.readInt(), in.readInt())
             : LargeLayout.grownFrom(shardsPerNode));
   }
@@ -113,19 +116,30 @@ public final class RosterCodec {
         .writeLong(member.process())
         .writeBoolean(member.draining())
         .writeBoolean(member.stopping())
-        .writeBoolean(member.slow());
+        .writeBoolean(member.slow())
+        .writeBoolean(member.spent());
+    if (!member.isUp()) {
+      out.writeLong(member.lastProcess());
+    }
   }
 
-  private static Member readMember(WireReader in, boolean isReleased) {
+  private static Member readMember(WireReader in, int version) {
+    NodeId id = new NodeId(in.readInt());
+    String address = in.readString();
+    String machine = in.readString();
+    String zone = in.readString();
+    long process = in.readLong();
     return new Member(
-        new NodeId(in.readInt()),
-        in.readString(),
-        in.readString(),
-        in.readString(),
-        in.readLong(),
+        id,
+        address,
+        machine,
+        zone,
+        process,
         in.readBoolean(),
         in.readBoolean(),
-        !isReleased && in.readBoolean());
+        version != RELEASED_VERSION && in.readBoolean(),
+        version > FORMAT_7_VERSION && in.readBoolean(),
+        version > FORMAT_7_VERSION && process == Member.DOWN ? in.readLong() : process);
   }
 
   private static void writeShard(Shard shard, WireWriter out) {

@@ -484,12 +484,25 @@ class PlacementTest {
             Set.of(),
             Map.of(),
             Map.of(),
+            Map.of(),
             all.complete(),
             all.warm().stream().skip(1).collect(Collectors.toSet()),
             OptionalLong.empty(),
             false);
     assertThat(Placement.next(roster, allButOne)).isEmpty();
     assertThat(new Ring(Placement.next(roster, all).orElseThrow()).ownedBy(slow)).isEmpty();
+  }
+
+  @Test
+  void anOwnerThatCannotLoadGivesWayOnceAnotherIsComplete() {
+    NodeId wiped = new NodeId(2);
+    Roster roster =
+        next(founded(3, 2, 3, false), Set.of(), List.of(start(0, 3), start(1, 3), start(2, 3)));
+    roster = Placement.next(roster, marking(wiped, true)).orElseThrow();
+    assertThat(new Ring(roster).ownedBy(wiped)).isNotEmpty();
+    roster = Placement.next(roster, reports(roster, Set.of(wiped))).orElseThrow();
+    assertThat(new Ring(roster).ownedBy(wiped)).isEmpty();
+    assertThat(roster.shards()).allMatch(shard -> shard.complete().contains(shard.owner()));
   }
 
   @Test
@@ -514,6 +527,7 @@ class PlacementTest {
         Set.of(),
         Map.of(),
         Map.of(node, slow),
+        Map.of(),
         Set.of(),
         Set.of(),
         OptionalLong.empty(),
@@ -598,6 +612,7 @@ class PlacementTest {
                 Set.of(),
                 Map.of(),
                 Map.of(),
+                Map.of(),
                 Set.of(),
                 Set.of(),
                 OptionalLong.empty(),
@@ -617,6 +632,7 @@ class PlacementTest {
         Set.of(),
         Map.of(),
         Map.of(),
+        Map.of(),
         Set.of(),
         Set.of(),
         OptionalLong.empty(),
@@ -633,6 +649,7 @@ class PlacementTest {
                 Set.of(),
                 Set.of(),
                 Map.of(node, force),
+                Map.of(),
                 Map.of(),
                 Set.of(),
                 Set.of(),
@@ -678,6 +695,7 @@ class PlacementTest {
         Set.of(),
         Set.of(),
         Set.of(),
+        Map.of(),
         Map.of(),
         Map.of(),
         complete,

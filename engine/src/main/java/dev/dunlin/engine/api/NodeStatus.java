@@ -31,19 +31,28 @@ public record NodeStatus(
     return ready && !isShortOfRoom;
   }
 
+  /** Whether its roster tells how things are now. */
+  public boolean knowsRoster() {
+    return isInTouch && silent.isEmpty();
+  }
+
   /** Whether a member is known to be up now. */
   public boolean isUp(Member member) {
+    if (isInTouch && !silent.isEmpty()) {
+      // The roster is from before the restarts, and all other voters have answered since.
+      return !silent.contains(member) && !roster.resting().contains(member.id());
+    }
     return member.isUp() && (isInTouch || member.id().equals(node));
   }
 
   /** Whether a shard is known to run. It does not while this node's own shards wait. */
   public boolean isActive(Shard shard) {
-    return shard.active() && isInTouch && (ready || !roster.isServing(node));
+    return shard.active() && knowsRoster() && (ready || !roster.isServing(node));
   }
 
   /** How many of a shard's replicas are known to be complete now. */
   public int completeCount(Shard shard) {
-    return isInTouch ? shard.complete().size() : 0;
+    return knowsRoster() ? shard.complete().size() : 0;
   }
 
   /** The holders without which a shard cannot go on. */

@@ -19,6 +19,7 @@ import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
@@ -54,10 +55,22 @@ final class CommittedStagingTables {
   /** Merges may give room back within this time, and a client waits for longer. */
   private static final long STUCK_MILLIS_MAX = 20_000;
 
+  /** The first band has this part of the shards, which is about one on each disk. */
+  private static final int FIRST_BAND_PART = 8;
+
   private record Waiter(RelationId stage, long sinceMillis, CompletableFuture<Long> result) {}
 
-  /** Some kinds of the rows of one stage. */
-  private record Pass(StagingTable stagingTable, List<StagingTable.Kind> kinds) {
+  /**
+   * Some kinds of the rows of one stage.
+   *
+   * @param band the points of the ring that it takes, unless it takes all
+   */
+  private record Pass(
+      StagingTable stagingTable, List<StagingTable.Kind> kinds, Optional<Database.Stretch> band) {
+    Pass(StagingTable stagingTable, List<StagingTable.Kind> kinds) {
+      this(stagingTable, kinds, Optional.empty());
+    }
+
     boolean isMixed() {
       return kinds.size() > 1;
     }
@@ -211,6 +224,24 @@ final class CommittedStagingTables {
       }
     }
 
+    /**
+     * Deleted rows give their room back in a merge that writes the rest of their shard again.
+     * Spread over all shards, the little that is spare would cost a copy of the whole table each
+     * time.
+     */
+    private void goBandByBand() {
+      Pass whole = passes.removeFirst();
+      List<Shard> shards = gatewayContext.place().ring().roster().shards();
+      // Each band has about the room that those before it have freed.
+      for (int end = shards.size(); end > 0; ) {
+        int start = end * FIRST_BAND_PART <= shards.size() ? 0 : end / 2;
+        Database.Stretch band =
+            new Database.Stretch(shards.get(start).first(), shards.get(end - 1).last());
+        passes.addFirst(new Pass(whole.stagingTable(), whole.kinds(), Optional.of(band)));
+        end = start;
+      }
+    }
+
     boolean has(RelationId stage) {
       return stagingTables.stream().anyMatch(one -> one.id().equals(stage));
     }
@@ -241,6 +272,11 @@ final class CommittedStagingTables {
           && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE))) {
         goKindByKind();
       }
+      if (cluster.isShortOf(Shortage.DISK)
+          && passes.getFirst().band().isEmpty()
+          && passes.getFirst().kinds().contains(StagingTable.Kind.REMOVED)) {
+        goBandByBand();
+      }
       Pass pass = passes.getFirst();
       if (searched.isDropped(pass.stagingTable().target())) {
         goOnFrom(Arc.TURN);
@@ -262,12 +298,20 @@ final class CommittedStagingTables {
       long stepRows =
           borrows ? Math.min(STEP_ROWS, cluster.diskRoomBytes() / BORROWED_ROW_BYTES) : STEP_ROWS;
       int rowsMax = Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount);
+      Database.Stretch band = pass.band().orElse(Database.Stretch.WHOLE);
       int stepKeysMax = keysMax;
       CompletableFuture<List<Tagged>> keys = new CompletableFuture<>();
       scatterGather.ask(
           // No shard may answer before it has all that was staged, and views have the last step.
           Math.max(cluster.versionWithAllSaved(), searched.firstVersion(pass.stagingTable().id())),
-          new Question.StagedKeys(pass.stagingTable().id(), pass.kinds(), from, rowsMax),
+          new Question.StagedKeys(
+              pass.stagingTable().id(),
+              pass.kinds(),
+              from,
+              rowsMax,
+              band.first(),
+              band.last(),
+              stepBytesMin(pass, cluster)),
           keys::complete,
           keys::completeExceptionally);
       then(
@@ -282,6 +326,16 @@ final class CommittedStagingTables {
             keysMax = step.nextKeysMax();
             goOnFrom(step.end());
           });
+    }
+
+    /** Shards allow for all of them moving rows at once, and for what views may make of those. */
+    private long stepBytesMin(Pass pass, Cluster cluster) {
+      return pass.band().isPresent()
+              && viewsOf(pass.stagingTable().target(), cluster.epochCatalog()).isEmpty()
+          ? Math.min(
+              cluster.diskRoomBytes() / FIRST_BAND_PART,
+              gatewayContext.memory.unfinishedWriteBytesMax())
+          : 0;
     }
 
     /**

@@ -54,7 +54,8 @@ final class GatewayState {
         live,
         finishedVersion(),
         known.silent(),
-        membership.isInTouch(),
+        // Members are awaited only once a majority has answered.
+        membership.isInTouch() || (!known.silent().isEmpty() && !membership.awaited().isEmpty()),
         isShortOfRoom);
   }
 

@@ -36,6 +36,11 @@ final class ShardWrite {
    * The shard write's rows from some place up to {@code to}, with what they weigh on their shard.
    */
   record Piece(long ticket, int to, int rowCount, Bytes command, long weight) {
+    /** As admission counts it if it changes no stored row, and nothing in any view. */
+    Piece asCommandAlone() {
+      return new Piece(ticket, to, 0, command, 0);
+    }
+
     Piece weighing(long bytes) {
       return new Piece(ticket, to, rowCount, command, bytes);
     }

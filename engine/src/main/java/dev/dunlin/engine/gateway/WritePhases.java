@@ -343,6 +343,10 @@ final class WritePhases {
                 .stage()
                 .map(stage -> Command.StagedWrite.encode(stage, piece.command().array()))
                 .orElse(piece.command()));
+    boolean stagesOnlyKeys =
+        write.terms.stage().isPresent()
+            && write.onlyDeletes
+            && write.returnedBytes() <= LIGHT_BYTES;
     boolean isSafe =
         write.needsTrial
             || shardWrite.isHeavy
@@ -352,7 +356,7 @@ final class WritePhases {
         write,
         shardWrite,
         piece.ticket(),
-        Optional.of(piece),
+        Optional.of(stagesOnlyKeys ? piece.asCommandAlone() : piece),
         isSafe
             ? append
             : new Message.Offer(

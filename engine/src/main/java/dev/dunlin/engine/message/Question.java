@@ -102,9 +102,18 @@ public sealed interface Question {
   /**
    * The keys of one kind of a stage's rows as they are now, on an {@link dev.dunlin.core.Arc arc}
    * that starts at {@code from}. Each shard ends it after about so many rows at most, and gives
-   * that end as its tag.
+   * that end as its tag. One outside the two points of the ring gives only the tag.
+   *
+   * @param stepBytesMin what the step may cause on a shard, if that is more than the shard allows
    */
-  record StagedKeys(RelationId stage, List<StagingTable.Kind> kinds, long from, int rowsMax)
+  record StagedKeys(
+      RelationId stage,
+      List<StagingTable.Kind> kinds,
+      long from,
+      int rowsMax,
+      long firstPoint,
+      long lastPoint,
+      long stepBytesMin)
       implements Question {}
 
   /** The tombstones that some distinct keys of a table have now. */
@@ -140,7 +149,10 @@ public sealed interface Question {
               .writeInt(keys.stage().number())
               .writeList(keys.kinds(), (kind, to) -> to.writeEnum(kind))
               .writeLong(keys.from())
-              .writeInt(keys.rowsMax());
+              .writeInt(keys.rowsMax())
+              .writeLong(keys.firstPoint())
+              .writeLong(keys.lastPoint())
+              .writeLong(keys.stepBytesMin());
       case Tombstones graves ->
           graves.keys().write(out.writeByte(41).writeInt(graves.table().number()));
       case SourceTie tie -> out.writeByte(90).writeInt(tie.source()).writeInt(tie.table().number());
@@ -178,7 +190,10 @@ public sealed interface Question {
               new RelationId(in.readInt()),
               in.readList(from -> from.readEnum(StagingTable.Kind.class)),
               in.readLong(),
-              in.readInt());
+              in.readInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong());
       case 41 -> new Tombstones(new RelationId(in.readInt()), Tagged.read(in));
       case 90 -> new SourceTie(in.readInt(), new RelationId(in.readInt()));
       case 119 ->

@@ -54,6 +54,7 @@ public final class ResourcePressure {
   private boolean isAnyDiskShort;
   private boolean isAnyDiskSpent;
   private long diskRoomBytes = Long.MAX_VALUE;
+  private long absentDiskRoomBytes = Long.MAX_VALUE;
   private boolean hasRoomForBuilds = true;
   private long shortages;
   private boolean haveMostSpareDisk;
@@ -109,6 +110,13 @@ public final class ResourcePressure {
   /** For a node that owns no shard, and so hears no barrier. */
   public void setMostHaveSpareDisk(boolean have) {
     haveMostSpareDisk = have;
+  }
+
+  /**
+   * The room of a full node that the next failure would bring back. It bounds only recent changes.
+   */
+  public void setAbsentDiskRoomBytes(long bytes) {
+    absentDiskRoomBytes = bytes;
   }
 
   public boolean haveMostSpareMemory() {
@@ -207,7 +215,8 @@ public final class ResourcePressure {
     long recentBytesMax =
         Math.min(
             memory.recentBytesMax() / (isFull ? 2 : 1),
-            Math.max(RECENT_BYTES_MIN, diskRoomBytes / RECENT_IN_ROOM));
+            Math.max(
+                RECENT_BYTES_MIN, Math.min(diskRoomBytes, absentDiskRoomBytes) / RECENT_IN_ROOM));
     Room room = environment.disks().room();
     // One small write can make views rewrite all their rows, which only a halt can stop.
     long passBytes =

@@ -147,9 +147,11 @@ final class Answers {
       return List.of();
     }
     // Steps vary, and one that passes the whole bound floods its views.
-    long stepBytes = passBytesMax.getAsLong() / 2;
+    long stepBytes = Math.max(question.stepBytesMin(), passBytesMax.getAsLong() / 2);
     Arc arc = rows.pace.next(gateway, question, footprint, stepBytes);
-    return List.of(Tagged.of(arc.to(), rows.keysOn(arc, question.kinds())));
+    boolean isAsked =
+        shard.first() <= question.lastPoint() && question.firstPoint() <= shard.last();
+    return List.of(Tagged.of(arc.to(), rows.keysOn(isAsked ? arc : Arc.EMPTY, question.kinds())));
   }
 
   private LongRead.Slices input(

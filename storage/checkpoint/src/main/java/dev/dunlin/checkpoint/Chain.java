@@ -34,6 +34,9 @@ final class Chain {
 
   private int unsettledCount;
 
+  /** About what a merge of all its deltas would write: as last weighed, and with later copies. */
+  long liveBytes;
+
   Chain(ShardFiles files, Runnable changed) {
     this.files = files;
     this.changed = changed;
@@ -169,6 +172,7 @@ final class Chain {
   void damaged(Delta delta) {
     if (has(delta)) {
       forget(delta);
+      liveBytes = Math.max(0, liveBytes - delta.label().length());
       suspects.add(delta.file());
       changed.run();
     }

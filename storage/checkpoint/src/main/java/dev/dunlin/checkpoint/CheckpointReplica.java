@@ -70,9 +70,6 @@ final class CheckpointReplica {
   private boolean isMigrating;
   private boolean stepQueued;
 
-  /** About what a merge of all its deltas would write, as of the last cut for merges. */
-  long liveBytes;
-
   CheckpointReplica(Host host, Merges merges, ShardId id) {
     this.host = host;
     this.merges = merges;
@@ -99,11 +96,17 @@ final class CheckpointReplica {
     return mayMerge && safeCuts.size() > host.settings.cutsKept() ? safeCuts.getFirst() : 0;
   }
 
-  /** Goes on with whatever has waited for room. */
-  void review() {
-    if (history.takeWantsRoom()) {
-      wake();
+  long liveBytes() {
+    return chain.liveBytes + history.comingBytes();
+  }
+
+  /** Goes on with whatever has waited for room, and says whether that has kept an owner waiting. */
+  boolean review() {
+    if (!history.takeWantsRoom()) {
+      return false;
     }
+    wake();
+    return isOwner && !readings.isEmpty();
   }
 
   /** The points of the ring that the shard holds. */

@@ -128,10 +128,14 @@ public final class Checkpoints {
     List<CheckpointReplica> kept =
         replicas.values().stream().filter(CheckpointReplica::isKept).toList();
     host.room.review(
-        kept.stream().mapToLong(replica -> replica.liveBytes).max().orElse(0),
+        kept.stream().mapToLong(CheckpointReplica::liveBytes).max().orElse(0),
         merges.takeIsMergingGarbage(),
         host.loop.nowMillis());
-    kept.forEach(CheckpointReplica::review);
+    boolean holdsUpAnOwner = false;
+    for (CheckpointReplica replica : kept) {
+      holdsUpAnOwner |= replica.review();
+    }
+    host.room.setHoldsUpAnOwner(holdsUpAnOwner);
   }
 
   /** Holds up merges, and the copies of history that no shard waits for, for this long. */

@@ -50,6 +50,10 @@ final class Fetcher {
   private final Chain chain;
   private final boolean waitsForRoom;
   private final Runnable wake;
+
+  /** For the answer to a want, until that is on the disk. */
+  private Room.Claim answerClaim;
+
   private boolean wantsRoom;
   private long request = NO_REQUEST;
   private @Nullable NodeId source;
@@ -69,10 +73,12 @@ final class Fetcher {
     this.chain = chain;
     this.wake = wake;
     pacer = host.fullSpeed;
+    answerClaim = host.room.noClaim();
   }
 
   /** The roster has ended, so no answer will come. */
   void interrupt() {
+    answerClaim.release();
     request = NO_REQUEST;
   }
 
@@ -102,14 +108,24 @@ final class Fetcher {
     if (copy != null) {
       askForPieces(copy);
     } else if (request == NO_REQUEST && unsyncedCount == 0 && !resting) {
-      plan.get()
-          .filter(errand -> hasRoom(peers.lengthOfFirst(errand)) && hasTurn())
-          .ifPresent(errand -> {
-            request = host.nextNumber();
-            source = errand.source();
-            send(new Message.Want(request, errand.spans()));
-          });
+      answerClaim.release();
+      plan.get().filter(_ -> hasTurn()).ifPresent(errand -> want(errand, peers));
     }
+  }
+
+  /** What the copy under way will add to the chain. */
+  long comingBytes() {
+    return copy == null ? 0 : copy.label.length();
+  }
+
+  private void want(Peers.Errand errand, Peers peers) {
+    claim(peers.bytesOfAnswer(errand, host.settings.pieceBytes()))
+        .ifPresent(claim -> {
+          answerClaim = claim;
+          request = host.nextNumber();
+          source = errand.source();
+          send(new Message.Want(request, errand.spans()));
+        });
   }
 
   void take(Message.Bundle bundle, Peers peers) {
@@ -132,9 +148,8 @@ final class Fetcher {
     if (offer.request() == request) {
       request = NO_REQUEST;
       Label label = offer.label();
-      (waitsForRoom
-              ? host.room.claim(Room.Use.COPY, label.length())
-              : Optional.of(host.room.noClaim()))
+      answerClaim.release();
+      claim(label.length())
           .ifPresent(claim -> copy = new Copy(label, new DeltaWriter(host, chain.files), claim));
     }
   }
@@ -208,6 +223,7 @@ final class Fetcher {
       rest(peers);
     } else if (chain.lacks(label)) {
       unsyncedCount++;
+      chain.liveBytes += waitsForRoom ? label.length() : 0;
       writer.finish(
           label,
           delta -> {
@@ -230,9 +246,13 @@ final class Fetcher {
         });
   }
 
-  private boolean hasRoom(long bytes) {
-    wantsRoom = waitsForRoom && bytes > host.room.claimableBytes(Room.Use.COPY);
-    return !wantsRoom;
+  private Optional<Room.Claim> claim(long bytes) {
+    Optional<Room.Claim> claim =
+        waitsForRoom
+            ? host.room.claimCopy(bytes, chain.liveBytes + bytes)
+            : Optional.of(host.room.noClaim());
+    wantsRoom = claim.isEmpty();
+    return claim;
   }
 
   private boolean hasTurn() {

@@ -113,7 +113,7 @@ final class Merges {
     try {
       SegmentManifest manifest =
           host.open.outline(replica.chain.files.shard, tiling.getLast().span().through(), tiling);
-      replica.liveBytes =
+      replica.chain.liveBytes =
           host.settings.merges().weighAll(manifest, _ -> true).outcomeBytes(0, tiling.size());
     } catch (DamagedSegmentError _) {
       // The chain hears of the damage, and then fetches that delta again.
@@ -171,7 +171,7 @@ final class Merges {
     MergePolicy policy = host.settings.merges();
     MergePolicy.Weights weights =
         host.room.isShort() ? policy.weighAll(outline, isLive) : policy.weigh(outline, isLive);
-    replica.liveBytes = weights.outcomeBytes(0, tiling.size());
+    replica.chain.liveBytes = weights.outcomeBytes(0, tiling.size());
     IntPredicate isFree = place -> !taken.contains(tiling.get(place));
     long[] pinnedBytes = replica.chain.pinnedBytes(tiling);
     LongFunction<Optional<MergePolicy.Choice>> within =

@@ -62,8 +62,12 @@ final class Peers {
     return status(peer).orElseThrow().inventory();
   }
 
-  long lengthOfFirst(Errand errand) {
-    return inventory(errand.source()).lengths().getOrDefault(errand.spans().getFirst(), 0L);
+  /** The most that one answer brings: a long delta, or a bundle of short ones. */
+  long bytesOfAnswer(Errand errand, long bundleBytesMax) {
+    Map<Span, Long> lengths = inventory(errand.source()).lengths();
+    long all = errand.spans().stream().mapToLong(span -> lengths.getOrDefault(span, 0L)).sum();
+    return Math.max(
+        lengths.getOrDefault(errand.spans().getFirst(), 0L), Math.min(all, bundleBytesMax));
   }
 
   /** The last cut that any of them has a delta for. */

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * inserts and builds       stop at the reserve
  * copies                   leave one more margin than deletes, since they give nothing back
  * deletes and expiry       leave a margin, and enough to merge the largest shard
- * merges                   leave half a margin
+ * merges                   leave half a margin. At the reserve, large ones must free something
  * the log, new deltas      never stop
  * </pre>
  *
@@ -73,6 +73,7 @@ public final class Room {
   private volatile long largestShardBytes;
   private volatile boolean isShort;
   private volatile boolean isSpent;
+  private volatile boolean holdsUpAnOwner;
 
   public Room(LongSupplier freeBytes, long reserveBytesMin) {
     this.freeBytes = freeBytes;
@@ -118,6 +119,35 @@ public final class Room {
     return isSpent && spareBytes() == 0;
   }
 
+  /** Whether less than a margin is left. It takes a little more to end that, against flapping. */
+  public boolean isInLastMargin(boolean wasSo) {
+    return freeBytes.getAsLong() < marginBytes + (wasSo ? marginBytes / 8 : 0);
+  }
+
+  /** Whether changes could take a margin or more. */
+  public boolean hasMarginToSpare() {
+    return spareBytes() >= marginBytes;
+  }
+
+  /** Whether a shard that this node owns cannot be opened, since its copy waits for room. */
+  public boolean holdsUpAnOwner() {
+    return holdsUpAnOwner;
+  }
+
+  void setHoldsUpAnOwner(boolean holdsUp) {
+    holdsUpAnOwner = holdsUp;
+  }
+
+  /** For a copy that makes its shard so large, which may then be the largest. */
+  Optional<Claim> claimCopy(long bytes, long shardBytes) {
+    long largest = largestShardBytes;
+    if (bytes + Math.max(0, shardBytes - largest) > claimableBytes(Use.COPY)) {
+      return Optional.empty();
+    }
+    largestShardBytes = Math.max(largest, shardBytes);
+    return claim(Use.COPY, bytes);
+  }
+
   /** What one more merge or copy may take. */
   long claimableBytes(Use use) {
     long free = freeBytes.getAsLong();
@@ -125,10 +155,16 @@ public final class Room {
     return switch (use) {
           case COPY -> free - 2 * marginBytes - largestShardBytes;
           // Shards fall due together, and writes would wait until all were done.
-          case MERGE -> claimedBytes == 0 ? aboveFloor : free - reserveBytes();
+          case MERGE ->
+              claimedBytes == 0 ? Math.min(aboveFloor, tidyingBytesMax()) : free - reserveBytes();
           case MERGE_FOR_ROOM -> Math.max(aboveFloor, free / LAST_ROOM_PARTS);
         }
         - claimedBytes;
+  }
+
+  /** At the reserve, deletes would wait for each large merge that frees nothing, on every node. */
+  private long tidyingBytesMax() {
+    return isShort() ? Math.max(marginBytes, spareBytes()) / 2 : Long.MAX_VALUE;
   }
 
   Optional<Claim> claim(Use use, long bytes) {

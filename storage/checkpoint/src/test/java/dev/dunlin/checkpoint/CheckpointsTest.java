@@ -431,7 +431,13 @@ class CheckpointsTest {
     advance(1);
     assertThat(node(3).held).isEmpty();
 
+    // The copy would fit, but no merge of it, and so no delete.
     node(3).capacityBytes = 2 * bytes;
+    node(3).checkpoints().review();
+    cluster.clock.run(60_000);
+    assertThat(node(3).held).isEmpty();
+
+    node(3).capacityBytes = 11 * bytes / 4;
     node(3).checkpoints().review();
     cluster.clock.run(60_000);
     assertThat(node(3).held).containsEntry(SHARD, safeCut);

@@ -21,6 +21,15 @@ class RoomTest {
     assertThat(room.spareBytes()).isPositive();
   }
 
+  @Test
+  void aMergeThatFreesNothingLeavesDeletesTheirRoom() {
+    Room room = new Room(() -> freeBytes, 60 << 20);
+    room.review(29 << 20, false, 0);
+    freeBytes = 58 << 20;
+    assertThat(room.claimableBytes(Room.Use.MERGE)).isPositive().isLessThan(room.spareBytes());
+    assertThat(room.claim(Room.Use.MERGE_FOR_ROOM, 29 << 20)).isPresent();
+  }
+
   /** A segment is deleted only after the next has begun, and even an idle cluster fills them. */
   @ParameterizedTest
   @ValueSource(longs = {32, 100, 512, 1024})

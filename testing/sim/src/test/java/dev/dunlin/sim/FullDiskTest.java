@@ -3,15 +3,18 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sql.Statement;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -85,6 +88,50 @@ class FullDiskTest {
     console.scheduler.runFor(120 * SECOND);
     assertThat(console.countRows(database(), "SELECT k FROM t")).isZero();
     assertThat(insert("")).isEqualTo(Console.DONE);
+  }
+
+  /** A merge writes all of a shard's other rows again, however few it drops. */
+  @Test
+  void aTruncateAtTheReserveEmptiesOneShardAfterAnother() {
+    fill();
+    Statement.Write delete = (Statement.Write) Console.bind(database(), "TRUNCATE t");
+    Database.Staging staging =
+        console.await(
+            database()
+                .stageDelete(delete.table().id(), Ops.TRUE, Optional.empty(), database().caller()));
+    Supplier<Batch> keys =
+        () ->
+            console
+                .await(
+                    database().read(delete.rows().orElseThrow().takingPartialVersions(), 0, false))
+                .rows();
+    Batch all = keys.get();
+    Database.Write write =
+        new Database.Write(
+            Optional.empty(),
+            delete.table(),
+            delete.mutation().withRows(all),
+            false,
+            Optional.empty(),
+            true);
+    long versionBefore = database().status().version();
+    console.await(database().write(write.into(staging)));
+    // Staged keys take next to no room, so they need not wait for one version after another.
+    assertThat(database().status().version() - versionBefore).isLessThan(15);
+    Database.Commit seal = Database.Commit.of(staging, Optional.empty(), Optional.empty());
+    var _ = database().commit(seal, database().caller());
+    Batch left = all;
+    for (int reads = 0; left.size() > all.size() / 2; reads++) {
+      assertThat(reads).isLessThan(600);
+      console.scheduler.runFor(SECOND / 5);
+      left = keys.get();
+    }
+    Ring ring = new Ring(console.cluster.rosters().newest());
+    long[] points = Hashing.hash(left.columns(delete.table().primaryKey()), left.size());
+    assertThat(Arrays.stream(points).map(ring::indexOf).distinct().count())
+        .isBetween(1L, ring.roster().shards().size() / 2 + 1L);
+    console.scheduler.runFor(60 * SECOND);
+    assertThat(keys.get().size()).isZero();
   }
 
   @Test

@@ -50,6 +50,12 @@ final class Departures {
     }
     // With no roster since a cold start, the last one still shows the node as it was before.
     boolean isSilent = database.status().silent().contains(member.get());
+    if (member.get().isUp() && !isSilent && !database.status().isInTouch()) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "no majority of the members has answered, so it is not known whether node %d is down"
+              .formatted(node.number()));
+    }
     if (member.get().isUp() && !isSilent) {
       throw refusal(
           "node %d is up: drain it, or stop it first. If it is dead, it is marked down only once a majority of the members is up"
