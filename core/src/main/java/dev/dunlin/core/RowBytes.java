@@ -15,6 +15,8 @@ public final class RowBytes {
   /** A guess that allows for the objects which many cells share. */
   private static final int OBJECT_BYTES = 32;
 
+  private static final int RECENT_OBJECTS = 8;
+
   private RowBytes() {}
 
   /** About how much memory the rows hold, judged from a few of them. */
@@ -33,23 +35,34 @@ public final class RowBytes {
   }
 
   /**
-   * About what those objects of a column take that are no longer than this, judged from a few. One
-   * that several of those few share, as a constant is, counts for nothing.
+   * About what those objects of a column take that are no longer than this. One that nearby rows
+   * share, as a constant is, counts once.
    */
   public static long ownObjects(Column column, int lengthMax) {
     if (!(column instanceof ObjectColumn objects) || objects.dictionary() != null) {
       return 0;
     }
-    int step = Math.max(1, column.size() / SAMPLE_ROWS);
-    IdentityHashMap<Object, Long> bytes = new IdentityHashMap<>();
-    for (int row = 0; row < column.size(); row += step) {
+    @Nullable Object[] recent = new Object[RECENT_OBJECTS];
+    long bytes = 0;
+    int next = 0;
+    for (int row = 0; row < column.size(); row++) {
       Object cell = objects.cell(row);
-      if (cell != null && length(cell) <= lengthMax) {
-        long rowCount = Math.min(step, column.size() - row);
-        bytes.merge(cell, rowCount * (OBJECT_BYTES + heapLength(objects, row)), (_, _) -> 0L);
+      if (cell != null && !isAmong(cell, recent) && length(cell) <= lengthMax) {
+        recent[next++ % RECENT_OBJECTS] = cell;
+        bytes += OBJECT_BYTES + heapLength(objects, row);
       }
     }
-    return bytes.values().stream().mapToLong(Long::longValue).sum();
+    return bytes;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only the very same object takes no more room.
+  private static boolean isAmong(Object cell, @Nullable Object[] others) {
+    for (Object other : others) {
+      if (other == cell) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static long of(Batch rows) {

@@ -2,7 +2,9 @@ package dev.dunlin.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,5 +20,17 @@ class RowBytesTest {
 
     assertThat(RowBytes.onHeap(row) / LENGTH).isEqualTo(heapBytesPerChar);
     assertThat(RowBytes.heldOrEncoded(row) / LENGTH).isEqualTo(encoded / LENGTH);
+  }
+
+  @Test
+  void ownObjectsCountWhereverTheyAre() {
+    Object[] everyOther = new Object[3200];
+    Arrays.setAll(everyOther, row -> row % 2 == 0 ? "constant" : "x".repeat(1000));
+    assertThat(RowBytes.ownObjects(new ObjectColumn(everyOther, null), 1000))
+        .isBetween(1_600_000L, 2_000_000L);
+
+    Object[] first = new Object[3200];
+    Arrays.setAll(first, row -> row == 0 ? "x".repeat(1000) : "constant");
+    assertThat(RowBytes.ownObjects(new ObjectColumn(first, null), 1000)).isLessThan(2000);
   }
 }

@@ -41,6 +41,7 @@ public final class Pins {
    * Rows of these types that hold those keys, each once, if the condition pins all these columns.
    */
   public static Optional<Batch> of(Expr condition, List<Integer> columns, List<Type> types) {
+    Meter.current().check();
     List<Map<Integer, Object>> ways = ways(condition, columns);
     if (!ways.stream().allMatch(way -> way.size() == columns.size())) {
       return Optional.empty();
@@ -75,7 +76,6 @@ public final class Pins {
 
   /** The ways in which a condition may be true, each as the cells that key columns then have. */
   private static List<Map<Integer, Object>> ways(Expr condition, List<Integer> key) {
-    Meter.current().check();
     if (condition instanceof Expr.Literal) {
       return condition.equals(Ops.TRUE) ? ANY : List.of();
     }

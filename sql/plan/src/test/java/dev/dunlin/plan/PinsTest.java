@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
@@ -41,5 +42,22 @@ class PinsTest {
     List<Expr> arguments = new ArrayList<>(List.of(new Expr.Input(column, Type.BIGINT)));
     LongStream.range(0, end).forEach(value -> arguments.add(new Expr.Literal(Type.BIGINT, value)));
     return new Expr.Call(Ops.IN, arguments, Type.BOOLEAN);
+  }
+
+  /** A check may give way to other plans, which would then all hold their combinations at once. */
+  @Test
+  void theMeterIsAskedOnlyBeforeAnyKeyIsHeld() {
+    int[] checks = {0};
+    Meter counting =
+        new Meter() {
+          @Override
+          public void check() {
+            checks[0]++;
+          }
+        };
+    List<Type> types = List.of(Type.BOOLEAN, Type.BOOLEAN);
+    assertThat(counting.during(() -> Pins.of(Ops.and(Ops.identity(types)), List.of(0, 1), types)))
+        .isPresent();
+    assertThat(checks).containsExactly(1);
   }
 }
