@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.function.BiConsumer;
 
 /** One shard's operators that have a {@link Lifetime}. It moves their cutoffs with the horizons. */
 final class ExpiringOperators {
@@ -60,6 +61,13 @@ final class ExpiringOperators {
     Group group = phase.groups.get(operator.lifetime);
     if (group != null && group.members.remove(operator) && group.members.isEmpty()) {
       phase.groups.remove(operator.lifetime);
+    }
+  }
+
+  /** Gives each lifetime with its operators, once for each phase that has some. */
+  void forEachGroup(BiConsumer<Lifetime, Set<Running>> out) {
+    for (ObjectCursor<Phase> phase : phases.values()) {
+      phase.value.groups.forEach((lifetime, group) -> out.accept(lifetime, group.members));
     }
   }
 

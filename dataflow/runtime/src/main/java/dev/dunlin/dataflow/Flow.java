@@ -46,6 +46,7 @@ final class Flow implements ShardFlow {
 
   private final ShardOperators operators;
   private final ViewReader reader;
+  private final ExpiryForecast forecast;
   private final DeferredInput deferredInput;
   private final Halts halts;
   private final Overruns overruns;
@@ -97,6 +98,7 @@ final class Flow implements ShardFlow {
     this.shard = shard;
     operators = new ShardOperators(shard);
     reader = new ViewReader(operators);
+    forecast = new ExpiryForecast(operators, shard);
     deferredInput = operators.deferredInput;
     halts = operators.halts;
     overruns = new Overruns(halts, open);
@@ -455,6 +457,9 @@ final class Flow implements ShardFlow {
           pass.add(table, 0, changes);
         }
       });
+    }
+    if (stage == Stage.TABLES) {
+      forecast.review(epoch, open.getFirst().number - 1);
     }
     pass.begin(sections);
     if (ticks) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * Carries a subscriber across a switch whose difference the shards could not give: the rebuild of a
@@ -70,6 +71,9 @@ final class ViewSubscription implements EpochChanges {
   private @Nullable ReplacementDiff crossed;
   private @Nullable PairedDifference pairing;
   private volatile boolean owesRows;
+
+  /** Of the last crossing, if an expiry has flooded the view. */
+  private volatile Optional<ExpiredRows> expired = Optional.empty();
 
   /** The epochs on both sides of the last crossing. */
   private volatile long crossedFrom;
@@ -264,6 +268,12 @@ final class ViewSubscription implements EpochChanges {
 
   private void cross(Gap gap, Relation live, List<LastRows> kept, long epochMin) {
     subscriber.awaitsRebuild = false;
+    EpochCatalog now = gatewayContext.epochCatalog();
+    long firstMissed = kept.getFirst().version() + 1;
+    expired =
+        firstMissed < kept.getFirst().until() && now.catalog().tableDates().isForExpiry(firstMissed)
+            ? ExpiredRows.of((Relation.View) live, now)
+            : Optional.empty();
     ReplacementDiff own =
         new ReplacementDiff(view, live, kept, epochMin, resumer, gatewayContext, scatterGather);
     work(
@@ -359,7 +369,8 @@ final class ViewSubscription implements EpochChanges {
             new PairedDifference(
                 done.difference, version, done.target.number(), cause, hidesFailedRows);
       }
-      part = pairing.next();
+      Changes paired = pairing.next();
+      part = expired.map(rows -> rows.namedIn(paired)).orElse(paired);
     }
     if (part.complete()) {
       owesRows = false;

@@ -59,6 +59,11 @@ public final class WindowFinder {
         .toList();
   }
 
+  /** The columns of a view that follow from a table's time, also those that are not rounded. */
+  public List<GroupWindow> timesIn(Relation.View view) {
+    return scanned(new Rel.Scan(view.id(), view.types())).times();
+  }
+
   private static boolean groupsByTime(Rel query) {
     return aggregatesIn(query)
         .anyMatch(groups ->

@@ -1,0 +1,103 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Changes;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Subscription;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+
+/** More rows of a subscribed view expire in one step than a pass may hold. */
+class LargeExpiryTest {
+  private static final int OLD_ROWS = 6_000;
+  private static final String DAILY = "SELECT id, at::date, max(memo) FROM events GROUP BY 1, 2";
+
+  private final Payments shop = new Payments(Settings.DEFAULT, 1L << 30);
+  private final Instant now = shop.console.cluster.calendar();
+
+  LargeExpiryTest() {
+    shop.define("CREATE TABLE events (id INT PRIMARY KEY, cur INT, at TIMESTAMPTZ, memo TEXT)");
+    for (int first = 0; first < OLD_ROWS; first += 500) {
+      insert(first, 500, now.minus(Duration.ofDays(40)));
+    }
+    insert(-2, 2, now);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DAILY, "SELECT * FROM events WHERE cur = 0", "SELECT id, at, memo, rate FROM events JOIN fx USING (cur)"})
+  void aSubscriberGetsThemAsExpiredAndCanResume(String query) {
+    shop.view("v", query);
+    Subscription live = subscribe(OptionalLong.empty());
+    long start = shop.console.await(live.next()).version();
+
+    expire();
+
+    Map<String, Integer> expected = Map.of("EXPIRE EXPIRY", OLD_ROWS, "DELETE WRITE", 1);
+    assertThat(changesOf(live)).isEqualTo(expected);
+    assertThat(changesOf(subscribe(OptionalLong.of(start)))).isEqualTo(expected);
+  }
+
+  @Test
+  void aFewRowsThatAJoinHasMadeWideComeAsExpired() {
+    shop.write("UPDATE fx SET name = '%s' WHERE cur = 0".formatted("x".repeat(40_000)));
+    shop.view("v", "SELECT id, at, name || id FROM events JOIN fx USING (cur) WHERE id < 90");
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+    shop.console.scheduler.runFor(15_000_000);
+
+    expire();
+
+    assertThat(changesOf(live)).containsEntry("EXPIRE EXPIRY", 90);
+  }
+
+  @Test
+  void aViewThatShowsFewOfThemGoesOn() {
+    shop.view("v", DAILY + " HAVING min(id) < 10");
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+
+    expire();
+
+    assertThat(changesOf(live)).containsEntry("EXPIRE EXPIRY", 10);
+    assertThat(shop.find("v").queryVersion()).isOne();
+  }
+
+  private void expire() {
+    shop.limitPasses(60_000);
+    shop.define("ALTER TABLE events SET (event_time = 'at', retention = '30 days')");
+    shop.console.scheduler.runFor(15_000_000);
+    shop.write("DELETE FROM events WHERE id = -1");
+  }
+
+  /** Their counts by kind, up to the delete. */
+  private Map<String, Integer> changesOf(Subscription changes) {
+    Map<String, Integer> counts = new TreeMap<>();
+    while (!counts.containsKey("DELETE WRITE")) {
+      Changes part = shop.console.await(changes.next());
+      for (int row = 0; row < part.ops().size(); row++) {
+        counts.merge(part.ops().get(row) + " " + part.causes().get(row), 1, Integer::sum);
+      }
+    }
+    return counts;
+  }
+
+  private Subscription subscribe(OptionalLong after) {
+    return shop.database().subscribe(shop.find("v"), after, false, 0);
+  }
+
+  private void insert(int first, int count, Instant at) {
+    shop.write(
+        IntStream.range(first, first + count)
+            .mapToObj(id -> "(%d, 0, '%s', '%0300d')".formatted(id, at.plusMillis(id), id))
+            .collect(Collectors.joining(", ", "INSERT INTO events VALUES ", "")));
+  }
+}
