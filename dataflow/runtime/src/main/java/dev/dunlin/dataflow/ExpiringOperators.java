@@ -8,8 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.ObjLongConsumer;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 
 /** One shard's operators that have a {@link Lifetime}. It moves their cutoffs with the horizons. */
 final class ExpiringOperators {

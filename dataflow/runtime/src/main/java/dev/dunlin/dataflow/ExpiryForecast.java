@@ -2,10 +2,10 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Marks;
-import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.meter.MeterHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,10 +15,10 @@ import java.util.TreeMap;
 /**
  * Halts a subscribed view before an epoch in which more of its rows expire than a pass may hold.
  *
- * <p>Those rows come from the view's own operator, with no input. By the time that one shard met the
- * bound, others would have dropped theirs, and subscribers would have to start over. An order from
- * the tables' stage reaches every shard first. So all keep the rows of the version before, from
- * which subscribers get their difference after the rebuild. No answer rests on the estimate.
+ * <p>Those rows come from the view's own operator, with no input. By the time that one shard met
+ * the bound, others would have dropped theirs, and subscribers would have to start over. An order
+ * from the tables' stage reaches every shard first. So all keep the rows of the version before,
+ * from which subscribers get their difference after the rebuild. No answer rests on the estimate.
  */
 final class ExpiryForecast {
   /** Rows that fill a pass have about so many samples. */
@@ -65,15 +65,18 @@ final class ExpiryForecast {
       long to = lifetime.floor(horizons);
       if (from < to) {
         for (Running operator : watched) {
-          Sample sample = new Sample(epoch.watchers.of(operator.number), lifetime.column(), from, to);
-          long bytes = sample.estimate((StatefulInstance) operator.operatorInstance, finished, bytesMax);
+          Sample sample =
+              new Sample(epoch.watchers.of(operator.number), lifetime.column(), from, to);
+          long bytes =
+              sample.estimate((StatefulInstance) operator.operatorInstance, finished, bytesMax);
           byStage
               .computeIfAbsent(operator.node.operator().stage(), _ -> new ArrayList<>())
               .add(new Load(operator.number, bytes));
         }
       }
     });
-    byStage.forEach((stage, loads) -> haltLargest(loads, bytesMax - bytesMax / ERROR_PART, epoch, stage));
+    byStage.forEach(
+        (stage, loads) -> haltLargest(loads, bytesMax - bytesMax / ERROR_PART, epoch, stage));
   }
 
   private boolean canSample(Running operator) {
@@ -93,7 +96,9 @@ final class ExpiryForecast {
     }
   }
 
-  /** Weighs what some views show of an operator's rows with a time from one floor up to the next. */
+  /**
+   * Weighs what some views show of an operator's rows with a time from one floor up to the next.
+   */
   private static final class Sample {
     private final List<ViewPlan> views;
     private final int column;
@@ -139,7 +144,9 @@ final class ExpiryForecast {
       LongColumn times = (LongColumn) rows.column(column);
       Batch leaving =
           rows.where(row ->
-              times.mark(row) == Marks.VALUE && from <= times.values()[row] && times.values()[row] < to);
+              times.mark(row) == Marks.VALUE
+                  && from <= times.values()[row]
+                  && times.values()[row] < to);
       if (!leaving.isEmpty()) {
         views.forEach(view -> view.derive(leaving, shown -> shownBytes += HeldRows.bytesOf(shown)));
       }

@@ -1,13 +1,13 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.ChangeCause;
-import dev.dunlin.core.Changes;
-import dev.dunlin.engine.rules.EpochCatalog;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.core.ChangeOp;
-import dev.dunlin.core.Marks;
+import dev.dunlin.core.Changes;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
+import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.GroupWindow;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.WindowFinder;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +39,7 @@ record ExpiredRows(int column, long floor) {
         causes.set(row, ChangeCause.EXPIRY);
       }
     }
-    return new Changes(part.version(), part.queryVersion(), ops, causes, part.rows(), part.complete());
+    return new Changes(
+        part.version(), part.queryVersion(), ops, causes, part.rows(), part.complete());
   }
 }

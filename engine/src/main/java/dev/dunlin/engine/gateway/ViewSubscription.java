@@ -14,12 +14,12 @@ import dev.dunlin.engine.rules.PartialVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 
 /**
  * Carries a subscriber across a switch whose difference the shards could not give: the rebuild of a

@@ -94,7 +94,7 @@ final class AlterBinder {
       case SetOptionsContext set -> settings(set.tableOptions()).retention();
       case ResetOptionsContext reset -> {
         var _ = settings(reset.tableOptions());
-        yield new Alteration.DropRetention();
+        yield new Alteration.DropRetention(true);
       }
       default ->
           throw Errors.unsupported(node, "ALTER TABLE ... " + Names.keyword(node.getStart()));

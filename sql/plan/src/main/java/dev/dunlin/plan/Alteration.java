@@ -43,11 +43,7 @@ public sealed interface Alteration {
           Lists.concat(table.fields(), List.of(field)),
           table.primaryKey(),
           Lists.concat(table.defaults(), List.of(initial)),
-          new TableOptions(
-              old.revision(),
-              old.retention(),
-              Lists.concat(old.fills(), List.of(fill)),
-              old.checks()));
+          old.with(Lists.concat(old.fills(), List.of(fill)), old.checks()));
     }
   }
 
@@ -78,7 +74,7 @@ public sealed interface Alteration {
             SqlState.INVALID_PARAMETER,
             "the option \"timezone\" is only for an event_time of type timestamp without time zone");
       }
-      RetentionZone before = old.map(TableOptions.Retention::zone).orElse(RetentionZone.UTC);
+      RetentionZone before = table.options().zone();
       TableOptions.Retention kept =
           new TableOptions.Retention(
               column,
@@ -88,11 +84,14 @@ public sealed interface Alteration {
     }
   }
 
-  /** The table keeps everything from now on. */
-  record DropRetention() implements Alteration {
+  /** The table keeps everything from now on. Before format 8 it forgot its zone. */
+  record DropRetention(boolean keepsZone) implements Alteration {
     @Override
     public Relation.Table applyTo(Relation.Table table) {
-      return table.with(table.options().withRetention(Optional.empty()));
+      return table.with(
+          keepsZone
+              ? table.options().withRetentionReset()
+              : table.options().withRetention(Optional.empty()));
     }
   }
 
@@ -169,7 +168,7 @@ public sealed interface Alteration {
                       .writeList(
                           set.micros().stream().boxed().toList(),
                           (micros, to) -> to.writeLong(micros)));
-      case DropRetention _ -> out.writeByte(3);
+      case DropRetention drop -> out.writeByte(drop.keepsZone() ? 111 : 3);
       case Rename rename -> out.writeByte(5).writeString(rename.name());
       case ExpectWidth(int width) -> out.writeByte(80).writeInt(width);
     }
@@ -190,7 +189,7 @@ public sealed interface Alteration {
               in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst(),
               // Format 4 had no zone.
               tag == 2 ? RetentionZone.UTC : RetentionZone.read(in));
-      case 3 -> new DropRetention();
+      case 3, 111 -> new DropRetention(tag == 111);
       case 5 -> new Rename(in.readString());
       case 80 -> new ExpectWidth(in.readInt());
       default -> throw new MalformedException("unknown kind of alteration " + tag);

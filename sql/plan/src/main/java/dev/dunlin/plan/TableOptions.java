@@ -19,12 +19,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the column whose highest value wins among the rows of a key
  * @param fills for each column that was added later, what the rows that were there got
+ * @param formerZone while it has no retention, the zone that a new one starts from
  */
 public record TableOptions(
     OptionalInt revision,
     Optional<Retention> retention,
     List<Expr.Literal> fills,
-    List<Check> checks) {
+    List<Check> checks,
+    RetentionZone formerZone) {
+
+  public TableOptions(
+      OptionalInt revision,
+      Optional<Retention> retention,
+      List<Expr.Literal> fills,
+      List<Check> checks) {
+    this(revision, retention, fills, checks, RetentionZone.UTC);
+  }
+
   public static final TableOptions NONE =
       new TableOptions(OptionalInt.empty(), Optional.empty(), List.of(), List.of());
 
@@ -93,6 +104,24 @@ public record TableOptions(
     return new TableOptions(revision, other, fills, checks);
   }
 
+  /**
+   * A later retention must not take western times for UTC. But no writer's time is converted
+   * meanwhile, so the zone is only assumed from then on, and an eastern one is forgotten.
+   */
+  TableOptions withRetentionReset() {
+    RetentionZone last = zone();
+    return new TableOptions(
+        revision,
+        Optional.empty(),
+        fills,
+        checks,
+        RetentionZone.UTC.then(new RetentionZone(last.name(), last.offsetSeconds(), false)));
+  }
+
+  RetentionZone zone() {
+    return retention.map(Retention::zone).orElse(formerZone);
+  }
+
   /** These options for rows that have more columns at their front. */
   TableOptions shifted(int by) {
     return with(
@@ -110,26 +139,35 @@ public record TableOptions(
         retention.map(
             kept -> new Retention(place.applyAsInt(kept.column()), kept.micros(), kept.zone())),
         fills,
-        checks);
+        checks,
+        formerZone);
   }
 
   TableOptions with(List<Expr.Literal> otherFills, List<Check> otherChecks) {
-    return new TableOptions(revision, retention, otherFills, otherChecks);
+    return new TableOptions(revision, retention, otherFills, otherChecks, formerZone);
   }
 
+  /** A former zone is stored as a retention of no length. */
   void write(WireWriter out) {
+    List<Retention> stored =
+        formerZone.equals(RetentionZone.UTC)
+            ? retention.stream().toList()
+            : List.of(new Retention(0, 0, formerZone));
     out.writeInts(revision.stream().boxed().toList())
-        .writeList(retention.stream().toList(), Retention::write)
+        .writeList(stored, Retention::write)
         .writeList(fills, ExprCodec::write)
         .writeList(
             checks, (each, to) -> ExprCodec.write(each.condition(), to.writeString(each.name())));
   }
 
   static TableOptions read(WireReader in) {
+    OptionalInt revision = in.readInts().stream().mapToInt(Integer::intValue).findFirst();
+    Optional<Retention> stored = in.readList(Retention::read).stream().findFirst();
     return new TableOptions(
-        in.readInts().stream().mapToInt(Integer::intValue).findFirst(),
-        in.readList(Retention::read).stream().findFirst(),
+        revision,
+        stored.filter(kept -> kept.micros() != 0),
         in.readList(from -> (Expr.Literal) ExprCodec.read(from)),
-        in.readList(from -> new Check(from.readString(), ExprCodec.read(from))));
+        in.readList(from -> new Check(from.readString(), ExprCodec.read(from))),
+        stored.filter(kept -> kept.micros() == 0).map(Retention::zone).orElse(RetentionZone.UTC));
   }
 }

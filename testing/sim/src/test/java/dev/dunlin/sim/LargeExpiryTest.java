@@ -10,11 +10,11 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 
 /** More rows of a subscribed view expire in one step than a pass may hold. */
 class LargeExpiryTest {
@@ -33,7 +33,12 @@ class LargeExpiryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {DAILY, "SELECT * FROM events WHERE cur = 0", "SELECT id, at, memo, rate FROM events JOIN fx USING (cur)"})
+  @ValueSource(
+      strings = {
+        DAILY,
+        "SELECT * FROM events WHERE cur = 0",
+        "SELECT id, at, memo, rate FROM events JOIN fx USING (cur)"
+      })
   void aSubscriberGetsThemAsExpiredAndCanResume(String query) {
     shop.view("v", query);
     Subscription live = subscribe(OptionalLong.empty());

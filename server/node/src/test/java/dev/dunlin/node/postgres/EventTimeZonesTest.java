@@ -59,6 +59,18 @@ class EventTimeZonesTest {
   }
 
   @Test
+  void aResetDoesNotMakeWesternTimesOlder() throws SQLException {
+    run(db, "ALTER TABLE t SET (timezone = 'America/New_York')");
+    run(db, "ALTER TABLE t RESET (retention)");
+    run(db, "ALTER TABLE t ADD COLUMN note TEXT, RESET (retention)");
+    run(db, "ALTER TABLE t RENAME note TO memo");
+    run(db, "ALTER TABLE t SET (event_time = 'at', retention = '1 hour')");
+    run(db, "INSERT INTO t VALUES (1, now() AT TIME ZONE 'America/New_York')");
+
+    assertThat(number(db, "SELECT count(*) FROM t")).isOne();
+  }
+
+  @Test
   void aPrecisionMakesNoDifference() throws SQLException {
     run(db, "DROP TABLE t");
     run(
