@@ -9,7 +9,7 @@ import java.util.List;
  * @param ops what each of {@code rows} says. A deleted row has its last values. The rows' weights
  *     mean nothing.
  * @param causes why each row is sent. They differ only where the Java client has joined the
- *     versions before a skip into one
+ *     versions before a skip into one, or a rebuild has missed an expiry
  * @param complete whether everything up to {@code version} has now been given
  */
 public record Changes(
