@@ -403,8 +403,11 @@ class ClientFaultsTest {
             true,
             List.of(new Field("id", Type.INET, false)),
             Optional.of(List.of(0)));
+    List<Long> heldBack = new ArrayList<>();
     for (String key :
         List.of(
+            "2001:db8:0:0:0:0:0:3",
+            "2001:db8::3",
             "2001:DB8:0:0:0:0:0:1",
             "2001:db8::1/128",
             "::ffff:010.0.0.1",
@@ -414,8 +417,9 @@ class ClientFaultsTest {
             "2001:db8::2",
             "10.1.0.2")) {
       var _ = client.write(table, new BatchBuilder(table.types(), 1).add(1, key).build());
+      heldBack.add(client.counts().rowsHeldBack());
     }
-    assertThat(client.counts().rowsHeldBack()).isEqualTo(3);
+    assertThat(heldBack).containsExactly(0L, 1L, 1L, 2L, 2L, 3L, 3L, 4L, 4L, 4L);
   }
 
   @Test

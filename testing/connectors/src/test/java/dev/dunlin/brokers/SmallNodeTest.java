@@ -6,13 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,7 +140,8 @@ class SmallNodeTest {
       rig.sql("CREATE TABLE fanned (n INT PRIMARY KEY)");
       rig.sql("CREATE SINK keyed FROM fanned WITH (" + rig.options("keyed") + ")");
       rig.awaitRows("SELECT state FROM dunlin.sinks", "running");
-      assertThat(rig.end("keyed")).as("each key has its tombstone").isGreaterThanOrEqualTo(1400);
+      assertThat(rig.end("keyed")).isGreaterThanOrEqualTo(1400);
+      awaitTombstonesOfAllKeys(rig, "keyed", 700);
       rig.sql("DROP SINK keyed");
 
       int sinks = 90;
@@ -146,6 +155,32 @@ class SmallNodeTest {
               .getFirst();
       rig.awaitRows(
           "SELECT count(*) FROM dunlin.sinks WHERE last_version >= " + version, "" + sinks);
+    }
+  }
+
+  /** A topic's end also counts aborted records and the markers of transactions. */
+  private static void awaitTombstonesOfAllKeys(Rig rig, String topic, int keyCount)
+      throws Exception {
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers", rig.brokers.addresses(), "isolation.level", "read_committed"),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      TopicPartition only = new TopicPartition(topic, 0);
+      consumer.assign(List.of(only));
+      consumer.seek(only, 0);
+      Map<UUID, Boolean> isDeletedByDigest = new HashMap<>();
+      Rig.await(
+          () -> {
+            for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(100))) {
+              isDeletedByDigest.put(
+                  UUID.nameUUIDFromBytes(record.key().getBytes(UTF_8)), record.value() == null);
+            }
+            return Collections.frequency(isDeletedByDigest.values(), true);
+          },
+          keyCount);
+      assertThat(isDeletedByDigest).hasSize(keyCount);
     }
   }
 

@@ -381,7 +381,7 @@ class UpstreamChecksTest {
     assertThatThrownBy(() -> rig.sql(create + ")"))
         .hasMessageContainingAll(
             "option connector", "options database", "unchecked = 'connector, database'");
-    rig.sql(create + ", unchecked = 'connector, database, transactions')");
+    rig.sql(create + ", unchecked = 'connector, database')");
     rig.awaitRows("SELECT count(*) FROM up_unasked", "3");
 
     for (List<String> step :
