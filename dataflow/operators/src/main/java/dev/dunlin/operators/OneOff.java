@@ -2,6 +2,7 @@ package dev.dunlin.operators;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
@@ -12,6 +13,7 @@ import dev.dunlin.operators.join.JoinSpec;
 import dev.dunlin.operators.join.OneOffJoin;
 import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.Renumbering;
+import dev.dunlin.plan.CopyNumbers;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
@@ -87,6 +89,11 @@ public final class OneOff {
       case Rel.AsOf join -> asOf(join, out);
       case Rel.Aggregate aggregate -> aggregate(aggregate, out);
       case Rel.Timed timed -> stream(timed.asProject(), out);
+      case Rel.Rank rank when CopyNumbers.are(rank) -> numberCopies(rank, out);
+      case Rel.Repeat repeat when followsCopyNumbers(repeat.input()) -> {
+        RepeatState state = new RepeatState(repeat.count());
+        stream(repeat.input(), rows -> state.repeat(rows, out));
+      }
       case Rel.Partitioned step -> partitioned(step, out);
       case Rel.Union union -> union.inputs().forEach(input -> stream(input, out));
     }
@@ -164,6 +171,26 @@ public final class OneOff {
     Grouped groups = new Grouped(aggregate, true, charges);
     stream(groups.input, groups::add);
     groups.run.finish(out);
+  }
+
+  private void numberCopies(Rel.Rank rank, Consumer<Batch> out) {
+    Batch rows = contenders(rank, Batches.withSign(collect(rank.input()), 1));
+    Batch others = new OneOffCopyNumbers(rank, rows).number(out);
+    if (!others.isEmpty()) {
+      Rel held = new Rel.Scan(new RelationId(0), rank.input().types());
+      new OneOff((_, reader) -> reader.accept(others), charges)
+          .partitioned((Rel.Rank) Rels.map(rank, _ -> held, expr -> expr), out);
+    }
+  }
+
+  /** Such rows have been collected once already, so none of them is taken back. */
+  private static boolean followsCopyNumbers(Rel rel) {
+    return switch (rel) {
+      case Rel.Filter filter -> followsCopyNumbers(filter.input());
+      case Rel.Project project -> followsCopyNumbers(project.input());
+      case Rel.Rank rank -> CopyNumbers.are(rank);
+      default -> false;
+    };
   }
 
   private void partitioned(Rel.Partitioned step, Consumer<Batch> out) {

@@ -7,6 +7,7 @@ import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Query;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -120,6 +121,33 @@ class UnaskedOrderTest {
         .isZero();
     // A row's value and its weight take 16 bytes.
     assertThat(held.get() / rows.size()).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s l", "%s l JOIN keyed k USING (id)"})
+  void aSearchOfElementsTakesLittleMoreMemoryWithoutAKey(String from) {
+    TestDatabase database = new TestDatabase();
+    var _ = database.run("CREATE TABLE keyed (id INT PRIMARY KEY, n INT, tags INT[])");
+    int count = 10_000;
+    var _ = database.run("INSERT INTO keyed SELECT i, i, ARRAY[i, 1] FROM generate_series(1, " + count + ") i");
+    List<Long> peaks = new ArrayList<>();
+    for (String table : List.of("keyed", "(SELECT n AS id, tags FROM keyed)")) {
+      AtomicLong held = new AtomicLong();
+      AtomicLong peak = new AtomicLong();
+      Meter meter =
+          new Meter() {
+            @Override
+            public void charge(long bytes) {
+              peak.accumulateAndGet(held.addAndGet(bytes), Math::max);
+            }
+          };
+      String search =
+          "SELECT l.id FROM " + from.replace("%s", table) + ", unnest(l.tags) tag WHERE tag = 77";
+      assertThat(meter.during(() -> database.run(search).rows())).containsExactly("[77]");
+      peaks.add(peak.get() / count);
+    }
+    // A digest takes 8 bytes on the shard, and again on the gateway.
+    assertThat(peaks.getLast()).isLessThanOrEqualTo(peaks.getFirst() + 2 * Long.BYTES);
   }
 
   private Query query(String text) {

@@ -172,8 +172,8 @@ final class SeriesBinder {
   }
 
   private Flow withShared(Flow rows) {
-    Flow apart = tellingApart.apply(rows);
-    return shared.isEmpty() ? apart : apart.extend(shared);
+    // In this order, a shard sends an array without the document that it came from.
+    return tellingApart.apply(shared.isEmpty() ? rows : rows.extend(shared));
   }
 
   /** The start, the stop and the step. */
