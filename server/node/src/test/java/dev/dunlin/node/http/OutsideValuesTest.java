@@ -52,6 +52,19 @@ class OutsideValuesTest {
   }
 
   @Test
+  void aListThatIsComparedWithDocumentsHoldsDocuments() throws Exception {
+    for (String list : new String[] {"$1", "$1::jsonb[]"}) {
+      String sql =
+          "SELECT to_jsonb('17'::text) = ANY(?), '17'::jsonb = ANY(?), '[1]'::jsonb <> ALL(?)"
+              .replace("?", list);
+      assertThat(call(sql, "[\"17\"]")).contains("[[true,false,true]]");
+      assertThat(call(sql, "[17, \"a\", [1]]")).contains("[[false,true,false]]");
+    }
+    assertThat(call("SELECT 17 = ANY($1), 'a' = ANY($2)", "[\"17\"], [\"a\"]"))
+        .contains("[[true,true]]");
+  }
+
+  @Test
   void elementsHaveTheNotationAndTheZoneOfValues() throws Exception {
     node.sql("CREATE TABLE lists (amounts NUMERIC(8, 2)[], days DATE[], times TIMESTAMPTZ[])");
     copy(

@@ -88,9 +88,10 @@ final class SqlEndpoint {
         if (call.parameters().get(values.size()).isString()) {
           prepared.checkText(values.size(), call.parameters().get(values.size()).stringValue());
         }
+        Type element = prepared.elements().getOrDefault(values.size(), type.element());
         values.add(
             new Expr.Literal(
-                type, cell(type, call.parameters().get(values.size()), session.zone())));
+                type, cell(type, element, call.parameters().get(values.size()), session.zone())));
       } catch (SqlException error) {
         throw FailedRepeat.ofParameter(
             error.withContext("parameter $" + (values.size() + 1)), session, prepared.command());
@@ -102,12 +103,12 @@ final class SqlEndpoint {
     session.finishRequest();
   }
 
-  private static @Nullable Object cell(Type type, JsonNode value, ZoneId zone) {
+  private static @Nullable Object cell(Type type, Type element, JsonNode value, ZoneId zone) {
     if (value.isNull()) {
       return null;
     }
     if (value.isArray() && value.valueStream().anyMatch(JsonNode::isArray)) {
-      JsonArrays.checkMayNest(type);
+      JsonArrays.checkMayNest(element);
     }
     // The list of "= ANY($1)" is a parameter of the type TEXT.
     String text =
@@ -115,7 +116,7 @@ final class SqlEndpoint {
             ? ArrayText.format(
                 value
                     .valueStream()
-                    .<@Nullable String>map(one -> one.isNull() ? null : text(type.element(), one))
+                    .<@Nullable String>map(one -> one.isNull() ? null : text(element, one))
                     .toList())
             : text(type, value);
     return TextFormat.parse(type, checked(text), zone);

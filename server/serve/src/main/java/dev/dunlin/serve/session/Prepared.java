@@ -27,12 +27,14 @@ import java.util.stream.IntStream;
  * A prepared statement. It is bound afresh for each run, so it follows changes to the catalog.
  *
  * @param oids its parameters' types as the client knows them
+ * @param elements the element types of the lists that are held as TEXT, by their places
  * @param fields its columns, which for a FETCH are those of the cursor that has the name now
  */
 public record Prepared(
     Command command,
     List<Type> parameters,
     List<Integer> oids,
+    Map<Integer, Type> elements,
     Map<Integer, LocalEventTime> eventTimes,
     Supplier<Optional<List<Field>>> fields,
     Formats formats) {
@@ -51,6 +53,7 @@ public record Prepared(
         parameters,
         parameters.stream().map(PgType::oidOf).toList(),
         Map.of(),
+        Map.of(),
         fields,
         formats);
   }
@@ -67,7 +70,7 @@ public record Prepared(
                 place,
                 (isOfCatalog && element.equals(Type.INTEGER) ? PgType.OID : PgType.of(element))
                     .arrayOid()));
-    return new Prepared(command, parameters, known, description.eventTimes(), fields, formats);
+    return new Prepared(command, parameters, known, description.arrays(), description.eventTimes(), fields, formats);
   }
 
   /** A client expects to hear the types that it declared, even those that we hold as others. */
@@ -78,7 +81,7 @@ public record Prepared(
         known.set(place, declared.get(place));
       }
     }
-    return new Prepared(command, parameters, known, eventTimes, fields, formats);
+    return new Prepared(command, parameters, known, elements, eventTimes, fields, formats);
   }
 
   /** Throws if a parameter's text has an offset that its column cannot do without. */
