@@ -84,6 +84,14 @@ class RecordValuesTest {
   }
 
   @Test
+  void noSentTextPassesForAStandInOfAvro() {
+    String text = "\"\\u0000the document null\\u0000\"";
+    assertThat(read(EXACT, Type.TEXT, text)).isEqualTo("22P05");
+    assertThat(read(EXACT, Type.JSONB, text)).isEqualTo("22P05");
+    assertThat(read(EXACT, Type.JSONB, "[" + text + "]")).isEqualTo("22P05");
+  }
+
+  @Test
   void aRecordsTimestampHasItsColumnsPrecision() {
     assertThat(read(Map.of(Option.TIMESTAMP_COLUMN, "v"), SECONDS, "null"))
         .isEqualTo("2027-01-15 08:00:00");
