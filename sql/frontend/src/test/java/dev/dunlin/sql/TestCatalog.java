@@ -21,6 +21,10 @@ final class TestCatalog implements Catalog {
     return create(Sql.parse(sql).getFirst());
   }
 
+  void put(Relation relation) {
+    relations.put(relation.name(), relation);
+  }
+
   Statement bind(String sql) {
     return Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(this));
   }
@@ -38,7 +42,7 @@ final class TestCatalog implements Catalog {
           case Relation.View v -> v.withId(id);
           case Relation.PlainView v -> v.withId(id);
         };
-    relations.put(relation.name(), relation);
+    put(relation);
     return relation;
   }
 

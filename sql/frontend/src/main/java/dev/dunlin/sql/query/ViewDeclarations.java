@@ -2,6 +2,7 @@ package dev.dunlin.sql.query;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -19,6 +20,9 @@ import java.util.Set;
  * are bound again only if it can matter.
  */
 final class ViewDeclarations {
+  /** The classes of the errors that a text causes, as against a limit or a cancel. */
+  private static final List<String> REFUSALS_OF_TEXT = List.of("0A", "22", "42");
+
   private final Map<RelationId, List<Declared>> bound = new HashMap<>();
 
   /** Otherwise any precision of a view's column passes for a declared one. */
@@ -28,14 +32,31 @@ final class ViewDeclarations {
     if (!needsTypes
         && !(view.types().stream().anyMatch(Declarations::isCollatable)
             && mayCollate(view.id(), reader.catalog()))) {
-      return view.types().stream().map(Declared::as).toList();
+      return ofTypes(view);
     }
     List<Declared> known = bound.get(view.id());
     if (known == null) {
-      known = reader.forViewBeneath().plainViews().bindAgain(view).declared();
+      known = ofText(view, reader);
       bound.put(view.id(), known);
     }
     return known;
+  }
+
+  private static List<Declared> ofTypes(Relation.View view) {
+    return view.types().stream().map(Declared::as).toList();
+  }
+
+  private static List<Declared> ofText(Relation.View view, Binding reader) {
+    try {
+      return reader.forViewBeneath().plainViews().bindAgain(view).declared();
+    } catch (SqlException error) {
+      if (view.planVersion() == Relation.View.PLAN_VERSION
+          || REFUSALS_OF_TEXT.stream().noneMatch(error.state()::startsWith)) {
+        throw error;
+      }
+      // The upgrade suspends such a view, and its reader must hear of that.
+      return ofTypes(view);
+    }
   }
 
   /** Whether its text, or one beneath it, has the word. */
