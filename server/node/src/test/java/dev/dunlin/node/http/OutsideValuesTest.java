@@ -125,6 +125,25 @@ class OutsideValuesTest {
     assertThat(post("counts", "", "id,n\n1.0,1\n")).contains("no decimals");
   }
 
+  @Test
+  void aPostedRowMayMarkTheDocumentNull() throws Exception {
+    node.sql("CREATE TABLE cards (id INT, doc JSONB, docs JSONB[])");
+    String marked =
+        """
+        {"id": 1, "_json_null:doc": true, "doc": null, "docs": [null, null], "_json_null:docs[1]": true}
+        {"id": 2, "doc": null, "docs": [null, null]}
+        {"id": 3, "doc": null, "_json_null:doc": true}
+        """;
+    String path = "/v1/tables/cards/rows";
+    assertThat(node.post(path, "application/jsonl", marked).body()).contains("\"saved\":3");
+    assertThat(node.sql("SELECT doc IS NULL, docs[1] IS NULL, docs[2] IS NULL FROM cards ORDER BY id"))
+        .isEqualTo("[[false,true,false],[true,true,true],[false,true,true]]");
+    for (String other : new String[] {"id", "dog", "docs", "doc[0]", "docs[01]"}) {
+      String row = "{\"id\": 4, \"_json_null:%s\": true}".formatted(other);
+      assertThat(node.post(path, "application/jsonl", row).body()).contains("42703");
+    }
+  }
+
   private static String call(String sql, String parameters) throws Exception {
     return node.post(
             "/v1/sql",

@@ -6,12 +6,14 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.json.JsonNulls;
 import dev.dunlin.serve.json.JsonRow;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.wire.Utf8;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import tools.jackson.core.JsonParser;
 
 /** JSON Lines: an object on each line. */
 final class JsonRows extends NamedRows {
@@ -19,6 +21,7 @@ final class JsonRows extends NamedRows {
 
   private final CopyInput input;
   private final RawRow text = new RawRow();
+  private List<Field> columns = List.of();
   private JsonRow object = new JsonRow(List.of());
   private FlatObject flat = new FlatObject(List.of());
   private long line;
@@ -36,7 +39,7 @@ final class JsonRows extends NamedRows {
   @Override
   void begin(Relation.Table table) throws IOException {
     super.begin(table);
-    List<Field> columns = Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true)));
+    columns = Lists.concat(table.fields(), List.of(new Field(OP, Type.TEXT, true)));
     object = new JsonRow(columns);
     flat = new FlatObject(columns);
     input.skipByteOrderMark(Encoding.UTF8);
@@ -67,7 +70,7 @@ final class JsonRows extends NamedRows {
     }
     row.clear();
     Arrays.fill(fields, ABSENT);
-    JsonRow.parse(json, 0, json.length, parser -> object.read(parser, name -> assign(name, 0)));
+    JsonRow.parse(json, 0, json.length, parser -> object.read(parser, name -> columnOf(name, parser)));
     for (int c = 0; c < fields.length; c++) {
       if (object.has(c)) {
         fields[c] = row.count();
@@ -88,6 +91,10 @@ final class JsonRows extends NamedRows {
   @Override
   Encoding encoding() {
     return Encoding.UTF8;
+  }
+
+  private int columnOf(String name, JsonParser value) {
+    return !isKnown(name) && JsonNulls.takeMark(object, columns, name, value) ? ABSENT : assign(name, 0);
   }
 
   private void add(String value) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
 
 /** Tells the document {@code null} from SQL's NULL, which JSON writes alike. */
 public final class JsonNulls {
@@ -35,6 +36,20 @@ public final class JsonNulls {
     for (int place : placesIn(column.type(), cell)) {
       out.writeBooleanProperty(mark(column, place), true);
     }
+  }
+
+  /** Gives a row the field that a parser is at, if it is a mark of one of these columns. */
+  public static boolean takeMark(JsonRow row, List<Field> columns, String name, JsonParser value) {
+    return value.currentToken().isBoolean()
+        && columns.stream().anyMatch(column -> isMarkOf(column, name))
+        && row.placeOf(name, value) < 0;
+  }
+
+  private static boolean isMarkOf(Field column, String name) {
+    String whole = mark(column, WHOLE);
+    return column.type().element().isJson()
+        && name.startsWith(whole)
+        && name.substring(whole.length()).matches(column.type().isArray() ? "\\[(0|[1-9]\\d*)]" : "");
   }
 
   static String mark(Field column, int place) {
