@@ -129,7 +129,9 @@ class UnaskedOrderTest {
     TestDatabase database = new TestDatabase();
     var _ = database.run("CREATE TABLE keyed (id INT PRIMARY KEY, n INT, tags INT[])");
     int count = 10_000;
-    var _ = database.run("INSERT INTO keyed SELECT i, i, ARRAY[i, 1] FROM generate_series(1, " + count + ") i");
+    var _ =
+        database.run(
+            "INSERT INTO keyed SELECT i, i, ARRAY[i, 1] FROM generate_series(1, " + count + ") i");
     List<Long> peaks = new ArrayList<>();
     for (String table : List.of("keyed", "(SELECT n AS id, tags FROM keyed)")) {
       AtomicLong held = new AtomicLong();

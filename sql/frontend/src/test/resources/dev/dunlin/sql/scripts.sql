@@ -1,4 +1,8 @@
 -- Each line is a script, whose statements must all give PostgreSQL's rows.
+-- A grouping set blanks an uncorrelated subquery only where it is the whole key.
+SELECT (SELECT max(id) FROM b), (SELECT max(id) FROM b) + 1, (SELECT max(id) FROM b), count(*) FROM a GROUP BY ROLLUP (1) ORDER BY 1
+SELECT (SELECT max(id) FROM b), grouping((SELECT max(id) FROM b)), sum((SELECT max(id) FROM b) + 1) OVER () FROM a GROUP BY ROLLUP ((SELECT max(id) FROM b)) HAVING (SELECT max(id) FROM b) > 0 ORDER BY (SELECT max(id) FROM b)
+SELECT EXISTS (SELECT FROM b), NOT EXISTS (SELECT FROM b) FROM a GROUP BY CUBE (1) ORDER BY 1
 -- A collation goes wherever its value does.
 SELECT upper(n), n ~ '^\w+$' FROM (SELECT max(t || 'é' COLLATE "C") AS n FROM a) s
 SELECT upper(max(n COLLATE "C")), upper(max(n)), upper(string_agg(n, '' ORDER BY n COLLATE "C")) FROM (VALUES ('é')) v (n)
@@ -42,6 +46,12 @@ SELECT DISTINCT ON (y_of(id)) id FROM a ORDER BY y_of(id), id
 SELECT (SELECT y FROM b WHERE id = a.x), count(*) FROM a GROUP BY (select Y from b where id=a.x) ORDER BY 1
 SELECT EXISTS (SELECT FROM b WHERE id = a.x), x IN (SELECT x FROM b), count(*) FROM a GROUP BY EXISTS (SELECT FROM b WHERE id = a.x), x IN (SELECT x FROM b) ORDER BY 1, 2
 SELECT (SELECT 'a'), (SELECT 'A'), x IN (SELECT x FROM b), y IN (SELECT x FROM b), x > ALL (SELECT x FROM b), EXISTS (SELECT 'a') FROM a ORDER BY id
+SELECT y_of(id), rank() OVER (ORDER BY y_of(id)), max(y_of(id)) OVER w FROM a GROUP BY y_of(id) WINDOW w AS (PARTITION BY y_of(id)) ORDER BY 1
+SELECT y_of(id), grouping(y_of(id)) FROM a GROUP BY ROLLUP (y_of(id)) ORDER BY 1, 2
+SELECT rank() OVER (ORDER BY (SELECT y FROM b WHERE id = a.x)) FROM a GROUP BY (SELECT y FROM b WHERE id = a.x) ORDER BY 1
+SELECT id, y_of(id), lag(y_of(id)) OVER (ORDER BY y_of(id), id) FROM a ORDER BY id
+SELECT y_of(1), y_of(1) + 1 FROM a GROUP BY ROLLUP (1) ORDER BY 1
+SELECT id, unnest(ARRAY[x, 1]), count(*) FROM a GROUP BY id ORDER BY 1, 2
 -- Good uses of arrays, networks and patterns.
 CREATE FUNCTION among(INT, INT[]) RETURNS BOOLEAN RETURN $1 = ANY ($2) OR $1 = ANY ($2::bigint[]); SELECT among(1, '{1}'), among(id, ARRAY[x, 2]), among(1, NULL) FROM a ORDER BY id
 SELECT substring('abc' FROM 'b'::char)

@@ -136,7 +136,8 @@ class OutsideValuesTest {
         """;
     String path = "/v1/tables/cards/rows";
     assertThat(node.post(path, "application/jsonl", marked).body()).contains("\"saved\":3");
-    assertThat(node.sql("SELECT doc IS NULL, docs[1] IS NULL, docs[2] IS NULL FROM cards ORDER BY id"))
+    assertThat(
+            node.sql("SELECT doc IS NULL, docs[1] IS NULL, docs[2] IS NULL FROM cards ORDER BY id"))
         .isEqualTo("[[false,true,false],[true,true,true],[false,true,true]]");
     for (String other : new String[] {"id", "dog", "docs", "doc[0]", "docs[01]"}) {
       String row = "{\"id\": 4, \"_json_null:%s\": true}".formatted(other);

@@ -70,7 +70,8 @@ final class JsonRows extends NamedRows {
     }
     row.clear();
     Arrays.fill(fields, ABSENT);
-    JsonRow.parse(json, 0, json.length, parser -> object.read(parser, name -> columnOf(name, parser)));
+    JsonRow.parse(
+        json, 0, json.length, parser -> object.read(parser, name -> columnOf(name, parser)));
     for (int c = 0; c < fields.length; c++) {
       if (object.has(c)) {
         fields[c] = row.count();
@@ -94,7 +95,9 @@ final class JsonRows extends NamedRows {
   }
 
   private int columnOf(String name, JsonParser value) {
-    return !isKnown(name) && JsonNulls.takeMark(object, columns, name, value) ? ABSENT : assign(name, 0);
+    return !isKnown(name) && JsonNulls.takeMark(object, columns, name, value)
+        ? ABSENT
+        : assign(name, 0);
   }
 
   private void add(String value) {

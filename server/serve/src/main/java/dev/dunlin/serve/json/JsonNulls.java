@@ -49,7 +49,8 @@ public final class JsonNulls {
     String whole = mark(column, WHOLE);
     return column.type().element().isJson()
         && name.startsWith(whole)
-        && name.substring(whole.length()).matches(column.type().isArray() ? "\\[(0|[1-9]\\d*)]" : "");
+        && name.substring(whole.length())
+            .matches(column.type().isArray() ? "\\[(0|[1-9]\\d*)]" : "");
   }
 
   static String mark(Field column, int place) {

@@ -70,7 +70,14 @@ public record Prepared(
                 place,
                 (isOfCatalog && element.equals(Type.INTEGER) ? PgType.OID : PgType.of(element))
                     .arrayOid()));
-    return new Prepared(command, parameters, known, description.arrays(), description.eventTimes(), fields, formats);
+    return new Prepared(
+        command,
+        parameters,
+        known,
+        description.arrays(),
+        description.eventTimes(),
+        fields,
+        formats);
   }
 
   /** A client expects to hear the types that it declared, even those that we hold as others. */

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The aggregates of one SELECT, each written in terms of {@link AggregateCall}s. */
@@ -44,11 +45,13 @@ final class Aggregates {
 
   private final Binding binding;
   private final Scope scope;
+  private final RepeatedSubqueries subqueries;
   private final SortOrder inputOrder;
   private final Map<AggregateCall, Expr> calls = new LinkedHashMap<>();
   private final Map<List<Expr>, Expr> groupings = new LinkedHashMap<>();
 
-  Aggregates(Binding binding, Scope scope, SortOrder inputOrder) {
+  Aggregates(Binding binding, Scope scope, SortOrder inputOrder, RepeatedSubqueries subqueries) {
+    this.subqueries = subqueries;
     this.inputOrder = inputOrder;
     this.binding = binding;
     this.scope = scope;
@@ -125,7 +128,7 @@ final class Aggregates {
 
   /** {@code GROUPING(...)}, which has a bit for each argument that a row's set of keys lacks. */
   Expr grouping(CallContext node) {
-    ExpressionBinder inner = new ExpressionBinder(binding, scope, ARGUMENTS);
+    ExpressionBinder inner = new ExpressionBinder(binding, scope, ARGUMENTS).sharing(subqueries);
     List<Expr> keys = node.expression().stream().map(inner::value).toList();
     if (keys.isEmpty() || keys.size() >= Integer.SIZE) {
       throw Errors.syntax(node, "GROUPING must have from 1 to 31 arguments");
@@ -138,10 +141,14 @@ final class Aggregates {
     return !calls.isEmpty() || !groupings.isEmpty();
   }
 
-  /** One row for each group of each set of keys. */
-  Flow group(Flow rows, List<List<Expr>> sets, List<Expr> ties) {
+  /**
+   * One row for each group of each set of keys.
+   *
+   * @param asKey gives the key that an argument of GROUPING names
+   */
+  Flow group(Flow rows, List<List<Expr>> sets, List<Expr> ties, UnaryOperator<Expr> asKey) {
     List<Expr> keys = sets.stream().flatMap(List::stream).distinct().toList();
-    if (!groupings.keySet().stream().allMatch(keys::containsAll)) {
+    if (!groupings.keySet().stream().flatMap(List::stream).map(asKey).allMatch(keys::contains)) {
       throw new SqlException(
           Errors.GROUPING_ERROR,
           "arguments to GROUPING must be grouping expressions of the associated query level");
@@ -152,7 +159,7 @@ final class Aggregates {
       for (Map.Entry<List<Expr>, Expr> grouping : groupings.entrySet()) {
         long bits = 0;
         for (Expr key : grouping.getKey()) {
-          bits = 2 * bits + (set.contains(key) ? 0 : 1);
+          bits = 2 * bits + (set.contains(asKey.apply(key)) ? 0 : 1);
         }
         groups = groups.extend(grouping.getValue(), new Expr.Literal(Type.INTEGER, bits));
       }

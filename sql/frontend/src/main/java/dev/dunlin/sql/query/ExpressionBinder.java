@@ -96,6 +96,13 @@ public final class ExpressionBinder {
         : repeated.first(name.get(), value);
   }
 
+  /** Notes the symbol of a subquery that reads no row from outside it. */
+  void noteUncorrelated(Expr symbol) {
+    if (repeated != null) {
+      repeated.noteUncorrelated(symbol);
+    }
+  }
+
   /** A binder for a column's default, which may call for the time or a new UUID. */
   public static ExpressionBinder ofDefault(Binding binding) {
     ExpressionBinder binder = new ExpressionBinder(binding, Scope.EMPTY, "DEFAULT expressions");

@@ -3,11 +3,14 @@ package dev.dunlin.sql.query;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.sql.grammar.SqlParser.ExpressionContext;
 import dev.dunlin.sql.grammar.SqlParser.PlainContext;
+import dev.dunlin.sql.relational.Symbols;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -20,9 +23,18 @@ final class RepeatedSubqueries {
   private static final Pattern UNQUOTED = Pattern.compile("\\w+");
 
   private final Map<List<?>, Expr> byName = new HashMap<>();
+  private final Set<Expr> uncorrelated = new HashSet<>();
 
   Expr first(List<?> name, Expr value) {
     return byName.computeIfAbsent(name, _ -> value);
+  }
+
+  void noteUncorrelated(Expr symbol) {
+    uncorrelated.add(symbol);
+  }
+
+  boolean readsOnlyUncorrelated(Expr value) {
+    return !Symbols.isConstant(value) && uncorrelated.containsAll(Symbols.in(value));
   }
 
   /** Of the IN, ANY or ALL that a query belongs to. */

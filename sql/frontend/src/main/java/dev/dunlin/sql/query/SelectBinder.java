@@ -45,14 +45,17 @@ final class SelectBinder {
   /** The places of the outputs that GROUP BY names. */
   private final Set<Integer> groupedOutputs = new TreeSet<>();
 
+  /** See {@link #separateUncorrelatedKeys}. The symbols are listed by their values. */
+  private final Map<Expr, Expr> ownKeys = new LinkedHashMap<>();
+
   SelectBinder(SelectContext node, Scope outer, Binding binding) {
     Errors.refuse(node.INTO(), "SELECT INTO");
     this.node = node;
     this.binding = binding;
     from = new FromBinder(outer, binding).bind(node.from());
     scope = outer.with(from.ranges(), from.columns());
-    aggregates = new Aggregates(binding, scope, from.order());
-    windows = new Windows(binding, scope, aggregates, node.namedWindow());
+    aggregates = new Aggregates(binding, scope, from.order(), subqueries);
+    windows = new Windows(binding, scope, aggregates, node.namedWindow(), subqueries);
     binder =
         new ExpressionBinder(binding, scope, "SELECT", aggregates, windows).sharing(subqueries);
     outputs = Outputs.bind(node.items(), binder);
@@ -69,6 +72,14 @@ final class SelectBinder {
     if (!copies.isEmpty()) {
       order = Sorting.keys(orderBy, this::sortKey);
       sets = GroupingSets.of(node, this::groupKey);
+    }
+    if (sets.size() > 1) {
+      separateUncorrelatedKeys(sets);
+    }
+    if (!ownKeys.isEmpty()) {
+      ownKeys.forEach((value, symbol) -> copies.put(symbol, value));
+      order = Sorting.keys(orderBy, this::sortKey);
+      sets = sets.stream().map(set -> set.stream().map(this::asKey).toList()).toList();
     }
     List<Expr> distinctOn =
         node.row() == null
@@ -112,6 +123,7 @@ final class SelectBinder {
     } else if (groups) {
       List<Expr> read = new ArrayList<>(Named.values(outputs));
       Stream.of(List.of(having, qualify), distinctOn, windows.inputs()).forEach(read::addAll);
+      binder.series().ifPresent(series -> read.addAll(series.arguments()));
       order.forEach(key -> read.add(key.value()));
       if (sets.size() > 1 && !correlated.isEmpty()) {
         throw Errors.unsupported(node, "grouping sets in a correlated subquery");
@@ -123,7 +135,10 @@ final class SelectBinder {
       all.addAll(dependents(keys, read));
       flow =
           aggregates.group(
-              flow, sets.size() == 1 ? List.of(all) : withDependents(sets, read), ties);
+              flow,
+              sets.size() == 1 ? List.of(all) : withDependents(sets, read),
+              ties,
+              this::asKey);
       // The whole condition may be a group key, whose parts are not.
       flow = flow.filter(flow.covers(having) ? List.of(having) : Ops.conjuncts(having));
       if (keys.isEmpty()) {
@@ -237,7 +252,7 @@ final class SelectBinder {
   }
 
   private Expr outputOrValue(ExpressionContext key, String clause) {
-    return Sorting.output(key, outputs, clause).orElseGet(() -> binder.value(key));
+    return Sorting.output(key, outputs, clause).orElseGet(() -> asKey(binder.value(key)));
   }
 
   /** Takes out the conditions that read a column from outside this query. */
@@ -296,6 +311,32 @@ final class SelectBinder {
       }
     }
     return copies;
+  }
+
+  /**
+   * As in PostgreSQL 15, a grouping set blanks a key of uncorrelated subqueries, but not their
+   * other uses. So this gives each such key a symbol of its own.
+   */
+  private void separateUncorrelatedKeys(List<List<Expr>> sets) {
+    sets.stream()
+        .flatMap(List::stream)
+        .distinct()
+        .filter(subqueries::readsOnlyUncorrelated)
+        .forEach(key -> {
+          Expr symbol = binding.symbols().fresh(key.type());
+          binding.declarations.addColumn(symbol, binding.declared(key));
+          ownKeys.put(key, symbol);
+        });
+    for (int place : groupedOutputs) {
+      Named output = outputs.get(place);
+      if (ownKeys.containsKey(output.value())) {
+        outputs.set(place, new Named(output.name(), asKey(output.value())));
+      }
+    }
+  }
+
+  private Expr asKey(Expr term) {
+    return ownKeys.getOrDefault(term, term);
   }
 
   /** The columns that are read, of the tables whose whole primary key is grouped by. */

@@ -37,6 +37,7 @@ final class SeriesBinder {
   private static final String NAME = "generate_series";
 
   private final String name;
+  private final List<Expr> written;
   private final Binding binding;
   private final Symbols symbols;
   private final Expr number;
@@ -53,6 +54,7 @@ final class SeriesBinder {
 
   SeriesBinder(ParserRuleContext node, String name, List<Expr> written, Binding binding) {
     this.name = name;
+    this.written = written;
     this.binding = binding;
     symbols = binding.symbols();
     number = symbols.fresh(Type.BIGINT);
@@ -134,6 +136,10 @@ final class SeriesBinder {
       throw SqlException.notSupported(name + " in a select list").withDetail("Write it in FROM.");
     }
     return columns.getFirst().value();
+  }
+
+  List<Expr> arguments() {
+    return written;
   }
 
   /** The place of a value in its series. */

@@ -69,9 +69,14 @@ final class Subqueries {
       forgetFeeds.run();
       return subquery.testOfThatRow();
     }
-    return subquery.isTotal()
-        ? Ops.TRUE
-        : subquery.symbols.defer(Type.BOOLEAN, subquery.new Exists());
+    if (subquery.isTotal()) {
+      return Ops.TRUE;
+    }
+    Expr symbol = subquery.symbols.defer(Type.BOOLEAN, subquery.new Exists());
+    if (subquery.block.correlation().conditions().isEmpty()) {
+      binder.noteUncorrelated(symbol);
+    }
+    return symbol;
   }
 
   /**
@@ -160,6 +165,9 @@ final class Subqueries {
     Expr value = Outputs.typed(subquery.block.outputs(), binder.binding).getFirst();
     Expr symbol = subquery.symbols.defer(value.type(), subquery.new Scalar(value));
     binding.declarations.addColumn(symbol, binding.declared(value));
+    if (written.correlation().conditions().isEmpty() && written.flow().covers(value)) {
+      binder.noteUncorrelated(symbol);
+    }
     return symbol;
   }
 

@@ -76,6 +76,7 @@ final class Windows {
 
   private final Binding binding;
   private final Scope scope;
+  private final RepeatedSubqueries subqueries;
   private final Aggregates aggregates;
   private final ExpressionBinder binder;
   private final Map<String, Window> named = new HashMap<>();
@@ -90,7 +91,13 @@ final class Windows {
   private final List<Ordered> used = new ArrayList<>();
   private final List<Expr> symbols = new ArrayList<>();
 
-  Windows(Binding binding, Scope scope, Aggregates aggregates, List<NamedWindowContext> clause) {
+  Windows(
+      Binding binding,
+      Scope scope,
+      Aggregates aggregates,
+      List<NamedWindowContext> clause,
+      RepeatedSubqueries subqueries) {
+    this.subqueries = subqueries;
     this.binding = binding;
     this.scope = scope;
     this.aggregates = aggregates;
@@ -246,7 +253,7 @@ final class Windows {
   }
 
   private ExpressionBinder clause(String name) {
-    return new ExpressionBinder(binding, scope, name, aggregates, null);
+    return new ExpressionBinder(binding, scope, name, aggregates, null).sharing(subqueries);
   }
 
   private Expr fresh(Type type) {
