@@ -8,6 +8,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A change of a table or a source never changes what a record means in silence. */
 @ExtendWith(SharedRig.class)
@@ -169,6 +171,42 @@ class MigratedSourceTest {
     rig.sql("ALTER TABLE heirs DROP fee");
     feed.send(2, record.formatted(2));
     assertThat(feed.rows()).contains("2|7|2027-01-15 08:00:00");
+  }
+
+  @Test
+  void aDroppedColumnsPathDoesNotHideTheFieldOfItsHeir(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "plain_heir", 1, FEES, ", paths = 'fee: pay.cents'");
+    rig.sql("ALTER TABLE plain_heir DROP fee");
+    rig.sql("ALTER TABLE plain_heir ADD fee INT");
+    feed.send(1, "{'id':1,'pay':{'cents':5},'fee':6}");
+    feed.send(2, "{'id':2,'pay':null,'fee':7}");
+    feed.send(3, "{'id':3,'fee':8}");
+    rig.sql(feed.awaitStallAt(1, "was renamed"));
+    assertThat(feed.rows()).containsExactly("1|5", "2|7", "3|8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "half_path  | a: m.x       | RENAME a TO c; RENAME b TO a; RENAME c TO b | 'm':{'x':1},'b':2",
+        "own_path   | a: a, a: old | RENAME a TO c; RENAME b TO a; RENAME c TO b | 'a':1,'b':2",
+        "chain_path | a: a         | RENAME a TO c; RENAME b TO a                | 'a':1,'b':2",
+        "usurped    | id: id       | DROP a; RENAME b TO a                       | 'a':1,'b':2",
+        "bequeathed | a: m.x       | DROP a; RENAME b TO a                       | 'm':{'x':1},'b':2",
+        "recased    | id: id       | RENAME a TO \"B\"; RENAME b TO a_            | 'A':1,'b':2"
+      })
+  void aColumnThatTookAnothersNameStallsUntilItHasItsOwnField(
+      String name, String paths, String steps, String fields, Rig rig) throws Exception {
+    String columns = "(id INT PRIMARY KEY, a INT, b INT)";
+    Feed feed = Feed.create(rig, name, 1, columns, ", paths = '" + paths + "'");
+    for (String step : steps.split(";", -1)) {
+      rig.sql("ALTER TABLE " + name + " " + step);
+    }
+    feed.send(1, "{'id':1," + fields + "}");
+    rig.sql(feed.awaitStallAt(0, "was renamed"));
+    assertThat(feed.rows()).containsExactly(steps.startsWith("DROP") ? "1|2" : "1|1|2");
   }
 
   @Test

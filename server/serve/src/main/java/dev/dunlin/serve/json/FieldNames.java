@@ -24,7 +24,7 @@ public final class FieldNames {
   private final Map<String, Integer> byFoldedName = new HashMap<>();
   private final Map<String, Integer> cached = new HashMap<>();
 
-  FieldNames(List<Field> columns) {
+  public FieldNames(List<Field> columns) {
     for (int c = 0; c < columns.size(); c++) {
       byName.putIfAbsent(columns.get(c).name(), c);
       // Columns that fold to one name can only be told apart by their exact names.
@@ -59,6 +59,11 @@ public final class FieldNames {
     return (head == shorter && head >= SIMILAR_LENGTH_MIN)
         || (left.length() <= 1 && right.length() <= 1)
         || (left.length() == 2 && new StringBuilder(left).reverse().toString().equals(right));
+  }
+
+  /** The column that a field goes to if no path is in the way, or -1. */
+  public int columnOf(String name) {
+    return byName.getOrDefault(name, inAnotherStyle(name));
   }
 
   int exact(String name) {

@@ -56,6 +56,7 @@ public final class JsonRow {
 
   private final List<Field> fields;
   private final FieldNames names;
+  private final List<String> fieldNames = new ArrayList<>();
   private final List<String> unknownFields = new ArrayList<>();
   private final List<String> fieldsOnlyOfPaths = new ArrayList<>();
   private final Map<String, String> metadata = new HashMap<>();
@@ -102,6 +103,7 @@ public final class JsonRow {
   public void clear() {
     Arrays.fill(tokens, null);
     Arrays.fill(texts, "");
+    fieldNames.clear();
     unknownFields.clear();
     fieldsOnlyOfPaths.clear();
     metadata.clear();
@@ -125,6 +127,7 @@ public final class JsonRow {
     }
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
+      fieldNames.add(name);
       int place = columnOf.applyAsInt(name);
       if (place < 0) {
         parser.skipChildren();
@@ -160,6 +163,11 @@ public final class JsonRow {
   /** A column's value as it was sent: empty if it has none, or null. */
   public String given(int column) {
     return has(column) && tokens[column] != JsonToken.VALUE_NULL ? texts[column] : "";
+  }
+
+  /** Those of all the object's own fields, as it spells them. */
+  public List<String> fieldNames() {
+    return fieldNames;
   }
 
   /** The names of the fields that are for no column. */

@@ -1,6 +1,5 @@
 package dev.dunlin.serve.kafka;
 
-import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -16,8 +15,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Stalls a source at a record that has a column's value under a name which that column has lost.
@@ -28,41 +28,56 @@ final class RenamedFields {
 
   private final Connector source;
   private final Relation.Table table;
+  private final List<FormerNames.Entry> formerNames;
   private final List<FormerNames.Entry> renamed = new ArrayList<>();
   private final Set<String> dropped = new HashSet<>();
   private final BitSet hasPath = new BitSet();
 
-  /** A former name that is now the name of the column {@code taker}. */
-  private record Reuse(FormerNames.Entry former, int taker) {}
+  /** The columns that have another's former name, and so may get what was meant for that one. */
+  private final BitSet takers = new BitSet();
 
-  /** Those for which no path says which column is meant. */
-  private final List<Reuse> reuses = new ArrayList<>();
+  /** The former names that another column has now, of the columns that have no path. */
+  private final List<FormerNames.Entry> reused = new ArrayList<>();
+
+  /** The columns whose paths may be a dropped one's, and hide the fields with their own names. */
+  private final Set<Integer> heirs = new HashSet<>();
+
+  private final List<FieldPaths.Path> paths;
 
   RenamedFields(
       Connector source, Relation.Table table, Set<String> ignored, List<FieldPaths.Path> paths) {
     this.source = source;
     this.table = table;
+    this.paths = paths;
+    formerNames = FormerNames.of(source);
     paths.forEach(path -> hasPath.set(path.column()));
-    List<String> foldedIgnored = ignored.stream().map(FieldNames::fold).toList();
-    for (FormerNames.Entry entry : FormerNames.of(source)) {
-      String folded = FieldNames.fold(entry.name());
+    List<String> ignoredFields = List.copyOf(ignored);
+    FieldNames names = new FieldNames(table.fields());
+    for (FormerNames.Entry entry : formerNames) {
+      int taker = names.columnOf(entry.name());
+      boolean isTaken = taker >= 0 && taker != entry.column();
+      if (isTaken) {
+        takers.set(taker);
+      }
       if (table.fields().get(entry.column()).isDropped()) {
-        dropped.add(folded);
+        dropped.add(FieldNames.fold(entry.name()));
         continue;
       }
-      if (!foldedIgnored.contains(folded)) {
-        renamed.add(new FormerNames.Entry(entry.column(), folded));
+      if (find(entry.name(), ignoredFields).isEmpty()) {
+        renamed.add(entry);
       }
-      int taker = table.fields().stream().map(Field::name).toList().indexOf(entry.name());
       // Debezium has no paths, and its tables must have their database's names.
-      if (taker >= 0
-          && taker != entry.column()
-          && !source.format().equals("debezium")
-          && !hasPath.get(taker)
-          && !hasPath.get(entry.column())) {
-        reuses.add(new Reuse(entry, taker));
+      if (isTaken && !hasPath.get(entry.column()) && !source.format().equals("debezium")) {
+        reused.add(entry);
       }
     }
+    hasPath.stream()
+        .filter(c -> find(nameOf(c), ignoredFields).isEmpty())
+        .filter(c ->
+            isOfDroppedColumn(nameOf(c))
+                || formerNames.stream()
+                    .anyMatch(entry -> entry.column() == c && isOfDroppedColumn(entry.name())))
+        .forEach(heirs::add);
   }
 
   static boolean isStall(SqlException error) {
@@ -75,63 +90,109 @@ final class RenamedFields {
 
   /** Throws if the source must stall. */
   void check(JsonRow row) {
-    for (Reuse reuse : reuses) {
-      if (row.has(reuse.taker())) {
-        throw stall(reuse.former());
+    for (FormerNames.Entry entry : reused) {
+      if (find(entry.name(), row.fieldNames()).isPresent()) {
+        throw stallAtReuse(entry, row);
       }
     }
     for (FormerNames.Entry entry : renamed) {
-      if (row.has(entry.column())) {
+      if (row.has(entry.column()) && !takers.get(entry.column())) {
         continue;
       }
       List<String> fields = Lists.concat(row.unknownFields(), row.metadataNames());
       if (!hasPath.get(entry.column())) {
         fields = Lists.concat(fields, row.fieldsOnlyOfPaths());
       }
-      for (String field : fields) {
-        if (FieldNames.fold(field).equals(entry.name())) {
-          throw stall(field, table.fields().get(entry.column()).name());
-        }
+      Optional<String> field = find(entry.name(), fields);
+      if (field.isPresent()) {
+        throw stall(
+            field.get(),
+            "the column is now \"%s\"".formatted(nameOf(entry.column())),
+            remedy(field.get(), entry.column(), row));
+      }
+    }
+    for (int heir : heirs) {
+      if (row.given(heir).isEmpty()) {
+        checkHeir(heir, row);
       }
     }
   }
 
-  private SqlException stall(FormerNames.Entry former) {
+  private void checkHeir(int heir, JsonRow row) {
+    Optional<String> hidden =
+        find(nameOf(heir), row.fieldNames())
+            .filter(field ->
+                row.unknownFields().contains(field)
+                    || paths.stream()
+                        .noneMatch(path ->
+                            path.column() == heir && path.steps().getFirst().equals(field)));
+    if (hidden.isPresent()) {
+      throw stall(
+          hidden.get(),
+          "its column has a path, which may be that of a dropped column",
+          "read it too with " + withPaths(Stream.of(nameOf(heir) + ": " + hidden.get())));
+    }
+  }
+
+  /** The field that has a name, in any style. */
+  private static Optional<String> find(String name, List<String> fields) {
+    return fields.contains(name)
+        ? Optional.of(name)
+        : fields.stream()
+            .filter(field -> FieldNames.fold(field).equals(FieldNames.fold(name)))
+            .findFirst();
+  }
+
+  private SqlException stallAtReuse(FormerNames.Entry former, JsonRow row) {
+    Stream<FormerNames.Entry> newNames =
+        reused.stream().map(entry -> new FormerNames.Entry(entry.column(), nameOf(entry.column())));
+    Stream<FormerNames.Entry> oldNames =
+        formerNames.stream().filter(entry -> reused.contains(entry) || endsChain(entry.column()));
     return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
         .withDetail(
             "The column \"%s\" was once \"%s\", and another column has that name now. If the records use the new names, go on with %s. If they use the old ones, go on with %s"
                 .formatted(
                     nameOf(former.column()),
                     former.name(),
-                    withPaths(Reuse::taker),
-                    withPaths(reuse -> reuse.former().column())));
+                    withPaths(newNames.map(entry -> pathFor(entry, row))),
+                    withPaths(oldNames.map(entry -> pathFor(entry, row)))));
   }
 
-  private String withPaths(ToIntFunction<Reuse> column) {
-    return withPaths(
-        reuses.stream()
-            .map(reuse -> nameOf(column.applyAsInt(reuse)) + ": " + reuse.former().name())
-            .distinct()
-            .toList());
+  /** Whether a column with no path has a reused name, though none has taken its own. */
+  private boolean endsChain(int column) {
+    return !hasPath.get(column)
+        && reused.stream().noneMatch(entry -> entry.column() == column)
+        && find(nameOf(column), reused.stream().map(FormerNames.Entry::name).toList()).isPresent();
   }
 
-  private String withPaths(List<String> more) {
-    return Offsets.alterStatement(
-        source, Option.PATHS, String.join(",", Lists.concat(source.list(Option.PATHS), more)));
+  /** A path must spell a name as the records do. */
+  private String pathFor(FormerNames.Entry entry, JsonRow row) {
+    return nameOf(entry.column())
+        + ": "
+        + find(entry.name(), row.fieldNames()).orElse(entry.name());
+  }
+
+  private String withPaths(Stream<String> more) {
+    return settingPaths(Stream.concat(source.list(Option.PATHS).stream(), more));
+  }
+
+  private String settingPaths(Stream<String> all) {
+    return Offsets.alterStatement(source, Option.PATHS, String.join(",", all.distinct().toList()));
   }
 
   private String nameOf(int column) {
     return table.fields().get(column).name();
   }
 
-  private SqlException stall(String field, String column) {
+  private static SqlException stall(String field, String cause, String remedy) {
     return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
         .withDetail(
-            "The field is \"%s\", and the column is now \"%s\". If the field is for no column, add it to the option ignore_fields. Otherwise %s"
-                .formatted(field, column, remedy(field, column)));
+            "The field is \"%s\", and %s. If the field is for no column, add it to the option ignore_fields. Otherwise %s"
+                .formatted(field, cause, remedy));
   }
 
-  private String remedy(String field, String column) {
+  private String remedy(String field, int place, JsonRow row) {
+    String column = nameOf(place);
     if (source.format().equals("debezium")) {
       return "give the column that name for as long as events have it: ALTER TABLE %s RENAME %s TO %s"
           .formatted(
@@ -139,7 +200,14 @@ final class RenamedFields {
               Names.quoteIfNeeded(column),
               Names.quoteIfNeeded(field));
     }
+    if (row.has(place)) {
+      Stream<String> others =
+          source.list(Option.PATHS).stream()
+              .filter(entry -> !entry.split(":", 2)[0].strip().equals(column));
+      return "read it with "
+          + settingPaths(Stream.concat(others, Stream.of(column + ": " + field)));
+    }
     return "read both names with "
-        + withPaths(List.of(column + ": " + column, column + ": " + field));
+        + withPaths(Stream.of(column + ": " + column, column + ": " + field));
   }
 }
