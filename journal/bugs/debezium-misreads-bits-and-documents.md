@@ -7,7 +7,7 @@
 **Cause.** The checks compared no types.
 
 **Fix.** `DebeziumTypes` refuses those pairs, a point outside JSON, and, with no schemas, a date or time in a column of another kind. Converting was weighed, but the event has lost a `timetz`'s offset, and with no schema does not tell bits from text.
-The subscription's list of fitting types was not used, since it would refuse pairs that the manual allows, such as an array in `JSONB`. A domain over one of these types, or an array of them, is not recognised.
+The subscription's list of fitting types was not used, since it would refuse pairs that the manual allows, such as an array in `JSONB`. Domains and arrays came [later](debezium-misreads-domains-and-arrays.md).
 
 **Test.** `UpstreamChecksTest.aColumnThatWouldGetAnotherValueIsRefused`.
 

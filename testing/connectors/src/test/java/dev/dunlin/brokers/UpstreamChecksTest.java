@@ -222,12 +222,26 @@ class UpstreamChecksTest {
     upstream(change);
     follow(name, "(id INT PRIMARY KEY, n TEXT)");
     awaitStall(name, cause);
+    rig.awaitRows("SELECT count(*) > 0 FROM up_" + name, "t");
+    rig.sql("DELETE FROM up_" + name);
+    for (String row : upstream("SELECT format('(%s, %L)', id, n) FROM up_" + name)) {
+      rig.sql("INSERT INTO up_" + name + " VALUES " + row);
+    }
     rig.sql("ALTER SOURCE up_%s SET (accept_table = 'true')".formatted(name));
     awaitRunning(name);
   }
 
   @ParameterizedTest
-  @CsvSource({"bits, TEXT", "body, JSONB", "weight, DOUBLE PRECISION", "opens, TIME"})
+  @CsvSource({
+    "bits, TEXT",
+    "body, JSONB",
+    "weight, DOUBLE PRECISION",
+    "opens, TIME",
+    "flags, TEXT",
+    "weights, DOUBLE PRECISION[]",
+    "hours, TEXT[]",
+    "notes, JSONB[]"
+  })
   void aColumnThatWouldGetAnotherValueIsRefused(String column, String type) throws Exception {
     rig.sql("CREATE TABLE typed_%1$s (id INT PRIMARY KEY, %1$s %2$s)".formatted(column, type));
     String create =
@@ -255,6 +269,28 @@ class UpstreamChecksTest {
         PREFIX + ".public.up_defaulted", 0, "{'id':1400}", "{'op':'u','after':{'id':1400,'n':30}}");
     follow("defaulted", PLAIN);
     awaitStall("defaulted", "key (1400) has another value");
+  }
+
+  @Test
+  void soDoesOneInATableWhoseKeyIsADomain() throws Exception {
+    followWithAFalseValue("numbered");
+    awaitStall("numbered", "key (1) has another value");
+  }
+
+  @Test
+  void soDoesOneInATableThatWasAcceptedBeforeItsRowsWereCompared() throws Exception {
+    followWithAFalseValue("accepted");
+    for (String cause : List.of("was dropped or detached", "key (1) has another value")) {
+      awaitStall("accepted", cause);
+      rig.sql("ALTER SOURCE up_accepted SET (accept_table = 'true')");
+    }
+  }
+
+  private static void followWithAFalseValue(String name) throws Exception {
+    String topic = PREFIX + ".public.up_" + name;
+    Rig.await(() -> rig.end(topic), 1L);
+    rig.send(topic, 0, "{'id':1}", "{'op':'u','after':{'id':1,'n':30}}");
+    follow(name, PLAIN);
   }
 
   @Test

@@ -44,7 +44,12 @@ final class RowWatch {
     } else if (running.state() == Future.State.SUCCESS) {
       return running
           .resultNow()
-          .map(found -> Map.of(Option.EARLIER_CHANGES, EarlierChanges.text(List.of(found))))
+          .map(found ->
+              Map.of(
+                  Option.EARLIER_CHANGES,
+                  EarlierChanges.text(List.of(found)),
+                  Option.COMPARISON_DUE,
+                  ""))
           .orElse(Map.of(Option.COMPARISON_DUE, ""));
     } else if (running.state() == Future.State.FAILED) {
       shift.checkRunning();

@@ -124,8 +124,6 @@ final class UpstreamChecks {
               "",
               Option.EARLIER_CHANGES,
               "",
-              Option.COMPARISON_DUE,
-              "",
               Option.TABLE_BASELINE,
               ""));
     }
@@ -147,7 +145,7 @@ final class UpstreamChecks {
         Option.EARLIER_CHANGES,
         EarlierChanges.text(earlierChanges(table, local, oldest)),
         Option.COMPARISON_DUE,
-        oldest.isEmpty() ? "" : "true");
+        oldest.isEmpty() ? source.option(Option.COMPARISON_DUE).orElse("") : "true");
   }
 
   private List<OptionalLong> oldestTransactions() {

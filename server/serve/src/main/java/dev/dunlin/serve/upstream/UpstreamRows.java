@@ -229,7 +229,7 @@ public final class UpstreamRows {
   /** A numeric key may have another scale on each side, and would not be found. */
   private boolean isExact(UpstreamTable.Column column, Type type) {
     Kind kind = type.kind();
-    return switch (column.type()) {
+    return switch (column.isArray() ? column.type() : column.baseType()) {
       case "bool" -> kind == Kind.BOOLEAN;
       case "int2", "int4", "int8" -> INTEGERS.contains(kind);
       case "numeric" -> kind == Kind.NUMERIC && !table.key().contains(column.name());

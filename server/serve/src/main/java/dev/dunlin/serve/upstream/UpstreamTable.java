@@ -48,6 +48,7 @@ public record UpstreamTable(
    *
    * @param changedBy the transaction that last changed its definition
    * @param type its name in {@code pg_type}
+   * @param baseType the same for what lies beneath any domains and arrays
    * @param fill what the rows that were there got when it was added, if that took no rewrite
    * @param labels those of its type, if that is an enum
    */
@@ -58,6 +59,8 @@ public record UpstreamTable(
       String type,
       long typeOid,
       int typeModifier,
+      String baseType,
+      int baseModifier,
       boolean isArray,
       boolean isGenerated,
       @Nullable String fill,

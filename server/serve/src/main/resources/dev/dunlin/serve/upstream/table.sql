@@ -17,6 +17,13 @@ WITH RECURSIVE target AS (
     (SELECT max(m.attmissingval::text) FROM member JOIN pg_attribute m ON m.attrelid = member.oid AND m.attname = a.attname) AS fills,
     a.atttypid, a.atttypmod
   FROM target JOIN pg_attribute a ON a.attrelid = target.oid AND a.attnum > 0 AND NOT a.attisdropped
+), layer (attnum, depth, type, modifier) AS (
+  SELECT attnum, 0, atttypid, atttypmod FROM attribute
+  UNION ALL
+  SELECT attnum, depth + 1, CASE t.typtype WHEN 'd' THEN t.typbasetype ELSE t.typelem END, greatest(modifier, t.typtypmod)
+  FROM layer JOIN pg_type t ON t.oid = layer.type AND (t.typtype = 'd' OR (t.typcategory = 'A' AND t.typelem <> 0))
+), base AS (
+  SELECT DISTINCT ON (attnum) attnum, typname, modifier FROM layer JOIN pg_type t ON t.oid = layer.type ORDER BY attnum, depth DESC
 )
 SELECT json_build_object(
   'oid', target.oid::bigint,
@@ -33,11 +40,13 @@ SELECT json_build_object(
       'type', t.typname,
       'typeOid', t.oid::bigint,
       'typeModifier', a.atttypmod,
+      'baseType', base.typname,
+      'baseModifier', base.modifier,
       'isArray', t.typcategory = 'A',
       'isGenerated', a.is_generated,
       'fill', (a.fills::text[])[1],
       'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid IN (t.oid, t.typelem, t.typbasetype) ORDER BY 1))
-    FROM attribute a JOIN pg_type t ON t.oid = a.atttypid ORDER BY a.attnum),
+    FROM attribute a JOIN base USING (attnum) JOIN pg_type t ON t.oid = a.atttypid ORDER BY a.attnum),
   'key', ARRAY(SELECT attname FROM attribute WHERE attnum = ANY (key.conkey)),
   'isKeyDeferrable', coalesce(key.condeferrable, false),
   'otherKeys', ARRAY(

@@ -62,7 +62,16 @@ CREATE TABLE up_ledger (id int PRIMARY KEY, n int);
 INSERT INTO up_ledger SELECT generate_series(1, 1000), 0;
 CREATE TABLE up_hasty (id int PRIMARY KEY, n int);
 INSERT INTO up_hasty VALUES (1, 1);
-CREATE TABLE up_typed (id int PRIMARY KEY, bits bit(8), body text, weight real, opens timetz);
+CREATE DOMAIN nibble bit(4);
+CREATE DOMAIN flags nibble;
+CREATE DOMAIN serial_number int;
+CREATE TABLE up_numbered (id serial_number PRIMARY KEY, n int);
+INSERT INTO up_numbered VALUES (1, 1);
+CREATE TABLE up_accepted (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+CREATE TABLE accepted_1 PARTITION OF up_accepted DEFAULT;
+INSERT INTO up_accepted VALUES (1, 1);
+CREATE TABLE up_typed (
+  id int PRIMARY KEY, bits bit(8), body text, weight real, opens timetz, flags flags, weights real[], hours timetz[], notes text[]);
 INSERT INTO up_typed VALUES (1);
 CREATE TABLE up_recoded (id int PRIMARY KEY, code text);
 ALTER TABLE up_recoded REPLICA IDENTITY FULL;
