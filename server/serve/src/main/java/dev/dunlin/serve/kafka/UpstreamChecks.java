@@ -102,7 +102,8 @@ final class UpstreamChecks {
     if (answers.failure().isPresent()) {
       throw answers.failure().get();
     }
-    List<Finding> faults = new ArrayList<>(checks.faults(answers, local));
+    List<Finding> faults =
+        new ArrayList<>(new UpstreamChecks(source.with(learned)).faults(answers, local));
     // The rows of a snapshot do not show this.
     if (given.contains(Option.TOPIC)
         && answers
@@ -222,11 +223,6 @@ final class UpstreamChecks {
             settings
                 .flatMap(known -> known.ofColumn(tableName() + "." + column.name()))
                 .ifPresent(faults::add);
-            DebeziumTypes.misfit(
-                    column,
-                    local.types().get(column.placeIn(local).orElseThrow()),
-                    settings.filter(DebeziumSettings::lacksSchemas).isEmpty())
-                .ifPresent(faults::add);
             if (column.type().equals("timestamp")
                 && settings.filter(DebeziumSettings::hidesTimeUnits).isPresent()) {
               String name = local.fields().get(column.placeIn(local).orElseThrow()).name();
@@ -234,7 +230,25 @@ final class UpstreamChecks {
             }
           }
         });
+    // A source of format 7 or earlier was let in with its types, and an upgrade must not stop it.
+    if (source.option(Option.JOINED_MILLIS).isPresent()) {
+      faults.addAll(misfits(answers, local));
+    }
     return unchecked.without(faults);
+  }
+
+  /** The columns that get {@linkplain DebeziumTypes other values} than the database has. */
+  List<Finding> misfits(Answers answers, Relation.Table local) {
+    boolean hasSchemas =
+        answers.connector().filter(answer -> answer.settings().lacksSchemas()).isEmpty();
+    return unchecked.without(
+        answers.table().stream()
+            .flatMap(table -> table.columnsFollowedBy(local).stream())
+            .map(column ->
+                DebeziumTypes.misfit(
+                    column, local.types().get(column.placeIn(local).orElseThrow()), hasSchemas))
+            .flatMap(Optional::stream)
+            .toList());
   }
 
   /** Debezium names a topic by a prefix, the schema and the table. */

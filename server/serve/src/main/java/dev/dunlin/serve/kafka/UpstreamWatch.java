@@ -122,6 +122,10 @@ final class UpstreamWatch {
             .or(() ->
                 latest
                     .failure()
+                    .or(() ->
+                        Optional.of(checks.misfits(latest, local))
+                            .filter(misfits -> !misfits.isEmpty())
+                            .map(unchecked::stall))
                     .map(failure -> "reading goes on, but " + Outcomes.describe(failure)));
   }
 
