@@ -139,7 +139,7 @@ class SmallNodeTest {
       }
       rig.sql("CREATE TABLE fanned (n INT PRIMARY KEY)");
       rig.sql("CREATE SINK keyed FROM fanned WITH (" + rig.options("keyed") + ")");
-      rig.awaitRows("SELECT state FROM dunlin.sinks", "running");
+      rig.awaitRows("SELECT state FROM dunlin.sinks WHERE last_version > 0", "running");
       assertThat(rig.end("keyed")).isGreaterThanOrEqualTo(1400);
       awaitTombstonesOfAllKeys(rig, "keyed", 700);
       rig.sql("DROP SINK keyed");
