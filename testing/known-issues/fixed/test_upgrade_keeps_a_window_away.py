@@ -13,7 +13,7 @@ def test(cluster, is_restored):
     launcher, cluster.launcher = cluster.launcher, old_launcher()
     cluster.found(3, "--shards-per-node", "1")
     origin = cluster.must("SELECT (now() - interval '12 hours')::text")[0][0]
-    for table, step, window, kept in [("pay", "1 hour", "1 day", "30 days"), ("taps", "0.5 s", "12 s", "300 seconds")]:
+    for table, step, window, _kept in [("pay", "1 hour", "1 day", "30 days"), ("taps", "0.5 s", "12 s", "300 seconds")]:
         cluster.must(
             f"CREATE TABLE {table} (id INT PRIMARY KEY, at TIMESTAMPTZ)",
             f"INSERT INTO {table} SELECT i, now() - (i + 0.5) * interval '{step}' FROM generate_series(0, 900) i",
