@@ -91,7 +91,8 @@ public interface Database extends DatabaseWrites, DatabaseReads, DatabaseAdmin {
   }
 
   /**
-   * Writes to be saved together. They have no ids unless on trial, and no two of them share a key.
+   * Writes to be saved together. They have no ids unless on trial, and no two of them share a key,
+   * unless they are sources' and leave it the same row.
    *
    * @param isTrial whether they are only to be tried
    * @param staging what is to be saved in place of any writes. With a trial of one write, it only

@@ -114,19 +114,54 @@ class SourceFamilyTest {
     rig.awaitRows(shop.sums(), total + "|" + -total);
   }
 
-  private record Message(String topic, int partition, String key, String value) {}
+  @Test
+  void aRowThatMovesBetweenTwoSourcesOfOneTableStays(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "merged", 1);
+    rig.sql("DROP SOURCE merged_b");
+    rig.sql(
+        "CREATE SOURCE merged_too INTO merged_a WITH (%s, format = 'debezium')"
+            .formatted(rig.options(shop.topic("b"))));
+    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.end(1, 1, 0));
+    for (int n = 2; n <= 13; n++) {
+      shop.send(
+          shop.event(n % 2 == 0 ? "a" : "b", 0, n, 1, 1, n - 1).asDelete().at(1),
+          shop.event(n % 2 == 0 ? "b" : "a", 0, n, 1, 1, n).at(2),
+          shop.end(n, 1, 1));
+      rig.awaitRows("SELECT count(*) FROM merged_a WHERE n = " + n, "1");
+    }
+  }
+
+  private record Message(String topic, int partition, String key, String value) {
+    Message asDelete() {
+      return with("'op':'u','after'", "'op':'d','before'");
+    }
+
+    Message at(int totalOrder) {
+      return with("'transaction':{", "'transaction':{'total_order':" + totalOrder + ",");
+    }
+
+    private Message with(String text, String other) {
+      return new Message(topic, partition, key, value.replace(text, other));
+    }
+  }
 
   /** The tables {@code a} and {@code b} of a connector with this prefix. */
-  private record Shop(Rig rig, String name) {
+  private record Shop(Rig rig, String name, String infix) {
     static Shop of(Rig rig, String name, int partitions) throws Exception {
-      Shop shop = new Shop(rig, name);
+      return new Shop(rig, name, ".public.").create(partitions);
+    }
+
+    Shop create(int partitions) throws Exception {
       rig.createTopic(name + ".transaction", 2);
       for (String table : List.of("a", "b")) {
-        rig.createTopic(shop.topic(table), partitions);
+        rig.createTopic(topic(table), partitions);
         rig.sql("CREATE TABLE %s_%s (id INT PRIMARY KEY, n SMALLINT)".formatted(name, table));
-        shop.createSource(name + "_" + table, table, "");
+        createSource(
+            name + "_" + table,
+            table,
+            infix.equals(".public.") ? "" : ", database_table = 'public." + table + "'");
       }
-      return shop;
+      return this;
     }
 
     void createSource(String source, String table, String options) throws Exception {
@@ -136,7 +171,7 @@ class SourceFamilyTest {
     }
 
     String topic(String table) {
-      return name + ".public." + table;
+      return name + infix + table;
     }
 
     String sums() {

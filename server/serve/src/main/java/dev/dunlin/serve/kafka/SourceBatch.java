@@ -75,6 +75,21 @@ final class SourceBatch {
     return events;
   }
 
+  /** The record of one of its events, which must all be of one partition. */
+  ConsumerRecord<byte[], byte[]> recordAt(long offset) {
+    int low = 0;
+    int high = events.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (events.get(middle).record().offset() < offset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return events.get(low).record();
+  }
+
   Optional<Stall> stall() {
     return stall;
   }

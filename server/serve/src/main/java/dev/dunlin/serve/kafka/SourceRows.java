@@ -70,6 +70,10 @@ final class SourceRows {
     return 2 * offset;
   }
 
+  static long offset(long place) {
+    return place / 2;
+  }
+
   /** A record's partition, as {@link Mutation.Sourced} has it. One that is rewound is another. */
   static long partition(ConsumerRecord<byte[], byte[]> record, Map<Integer, Long> rewinds) {
     return (record.leaderEpoch().orElse(-1) + 1L) << Integer.SIZE

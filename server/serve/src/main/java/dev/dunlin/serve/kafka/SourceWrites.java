@@ -93,7 +93,12 @@ final class SourceWrites {
       Batch rejects,
       Mutation.Sourced ahead,
       Mutation.Sourced rows,
-      int end) {}
+      SourceBatch batch,
+      int end) {
+    Draft with(Mutation.Sourced others) {
+      return new Draft(source, table, rejects, ahead, others, batch, end);
+    }
+  }
 
   /** The saving of one batch, as it is now. All earlier batches must be saved. */
   final class Saving {
@@ -184,15 +189,21 @@ final class SourceWrites {
               wave.isGuarded(),
               settledVersion,
               beatsTombstones),
+          batch,
           waves.position());
     }
   }
 
   /** Saves guarded waves in one version. False if a guard has failed, or they are too large. */
   boolean commit(List<Draft> drafts) {
-    // A commit's writes share no key, and a key may have moved between a source's partitions.
+    Optional<List<Draft>> settled = SharedKeys.settle(drafts);
+    if (settled.isEmpty()) {
+      shift.pause(PAUSE_MILLIS_MIN);
+      return false;
+    }
+    // A commit's writes have no order, and a key may have moved between a source's partitions.
     Map<List<Object>, List<Draft>> bySource = new LinkedHashMap<>();
-    for (Draft draft : drafts) {
+    for (Draft draft : settled.get()) {
       prepare(draft);
       if (!draft.rows().rows().isEmpty()) {
         bySource

@@ -16,6 +16,7 @@ import tools.jackson.core.JsonToken;
  * @param id empty if it is in none, like a row of a snapshot
  * @param order its place among the transaction's events of its table, from 1. It is 0 unless the
  *     connector has {@code provide.transaction.metadata}
+ * @param totalOrder the same among those of all tables
  * @param prefix that of the connector's topics
  * @param lastCommit in PostgreSQL's WAL, where the commit before this transaction's is, or 0
  * @param lsn where the event is there, or 0
@@ -24,6 +25,7 @@ import tools.jackson.core.JsonToken;
 record TransactionMark(
     String id,
     long order,
+    long totalOrder,
     String table,
     String prefix,
     long lastCommit,
@@ -53,6 +55,7 @@ record TransactionMark(
         new TransactionMark(
             isStreamed ? id : "",
             number(transaction.get("data_collection_order")),
+            number(transaction.get("total_order")),
             source.getOrDefault("schema", source.get("db")) + "." + source.get("table"),
             source.getOrDefault("name", ""),
             hasSequence ? number(sequence.group(1)) : 0,
@@ -68,6 +71,15 @@ record TransactionMark(
   /** Unlike {@link #isBefore}, it is not deceived by a database that was restored. */
   boolean isSurelyBefore(TransactionMark other) {
     return other.hasPlace() && isBefore(other) && commitMillis <= other.commitMillis;
+  }
+
+  /** Whether the database's order has it before the other, which may be of any table. */
+  boolean precedes(TransactionMark other) {
+    if (!id.equals(other.id)) {
+      return isBefore(other) || (!other.isBefore(this) && commitMillis < other.commitMillis);
+    }
+    // A connector that starts within a transaction counts anew.
+    return lsn == other.lsn ? totalOrder < other.totalOrder : lsn < other.lsn;
   }
 
   /** Whether it is of a transaction, and has a place in the WAL. */
