@@ -131,6 +131,26 @@ class SourceFamilyTest {
     }
   }
 
+  @Test
+  void noSourceWaitsForADeleteThatAnotherHasSaved(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "ahead", 1);
+    rig.sql("ALTER SOURCE ahead_b SET (unchecked = 'transactions')");
+    shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));
+    shop.send(
+        shop.event("a", 0, 2, 1, 1, 50_000),
+        shop.event("a", 0, 2, 2, 2, 1),
+        shop.event("b", 0, 2, 1, 1, -5).asDelete(),
+        new Message(shop.topic("b"), 0, "{'id':1}", null),
+        shop.end(2, 2, 1));
+    rig.awaitRows(shop.sums(), "5|0");
+    rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = 'ahead_b'", "3");
+    // Its next reader knows only what the topic tells it.
+    rig.sql("ALTER SOURCE ahead_b SET (ignore_fields = 'x')");
+    String error = shop.awaitError("a", "skip_corrections");
+    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
+    rig.awaitRows(shop.sums(), "6|0");
+  }
+
   private record Message(String topic, int partition, String key, String value) {
     Message asDelete() {
       return with("'op':'u','after'", "'op':'d','before'");

@@ -75,6 +75,24 @@ final class ResentEvents implements AutoCloseable {
     return skippedFrom != NONE;
   }
 
+  /** The last event before a tombstone, which names no transaction. Empty if Kafka has none. */
+  Optional<TransactionMark> eventBefore(ConsumerRecord<byte[], byte[]> tombstone) {
+    try (TopicCursor cursor = new TopicCursor(shift, tombstone.partition())) {
+      long start = cursor.start();
+      ConsumerRecord<byte[], byte[]> last = null;
+      for (long end = tombstone.offset(), step = 2;
+          last == null && end > start;
+          end -= step, step *= 2) {
+        cursor.seek(Math.max(start, end - step));
+        ConsumerRecord<byte[], byte[]> next;
+        while ((next = nextEvent(cursor, end)) != null) {
+          last = next;
+        }
+      }
+      return Optional.ofNullable(last).flatMap(this::markOf);
+    }
+  }
+
   @Override
   public void close() {
     if (originals != null) {

@@ -59,7 +59,8 @@ final class UpstreamTransactions {
 
   /** Reading goes on after this record. */
   void recall(ConsumerRecord<byte[], byte[]> record) {
-    newest = markOf(record).orElse(null);
+    boolean isTombstone = isActive && record.value() == null;
+    newest = (isTombstone ? resent.eventBefore(record) : markOf(record)).orElse(null);
   }
 
   /** Looks at the next record, and ends the batch's transaction if that is of a later one. */
