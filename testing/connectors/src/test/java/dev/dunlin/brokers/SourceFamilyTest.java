@@ -132,6 +132,18 @@ class SourceFamilyTest {
   }
 
   @Test
+  void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
+    Shop shop = new Shop(rig, "routed", ".").create(1);
+    shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));
+    rig.awaitRows(shop.sums(), "5|-5");
+    shop.send(shop.event("a", 0, 2, 1, 1, 6), shop.end(2, 1, 1));
+    shop.awaitError("a", "has not come for \"routed_b\"");
+    assertThat(rig.sql(shop.sums())).containsExactly("5|-5");
+    shop.send(shop.event("b", 0, 2, 1, 1, -6), shop.end(2, 1, 1));
+    rig.awaitRows(shop.sums(), "6|-6");
+  }
+
+  @Test
   void noSourceWaitsForADeleteThatAnotherHasSaved(Rig rig) throws Exception {
     Shop shop = Shop.of(rig, "ahead", 1);
     rig.sql("ALTER SOURCE ahead_b SET (unchecked = 'transactions')");

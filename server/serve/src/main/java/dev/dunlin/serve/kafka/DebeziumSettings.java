@@ -90,6 +90,10 @@ final class DebeziumSettings {
         .isPresent();
   }
 
+  Optional<String> prefix() {
+    return known(PREFIX, "");
+  }
+
   Optional<String> slot() {
     return known("slot.name", "debezium");
   }
@@ -119,7 +123,7 @@ final class DebeziumSettings {
     }
     // A transformation may send records to any topic.
     if (!values.containsKey("transforms")
-        && !known(PREFIX, "").map(topic::startsWith).orElse(true)) {
+        && !prefix().map(topic::startsWith).orElse(true)) {
       findings.add(
           new Finding(
               PREFIX, "the connector writes other topics", "Name the one that writes this."));

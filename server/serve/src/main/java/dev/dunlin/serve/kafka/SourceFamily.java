@@ -5,6 +5,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -60,10 +61,25 @@ record SourceFamily(List<Member> members) {
     return source.format().equals("debezium") && source.partitions() <= PARTITIONS_MAX;
   }
 
-  /** Debezium names a topic by its connector's prefix, the schema and the table. */
+  /** Debezium names a topic by its connector's prefix, the schema and the table, by default. */
   static String prefixOf(Connector source) {
     int table = tableAt(source.topic());
-    return table == 0 ? source.topic() : source.topic().substring(0, table);
+    return source
+        .option(Option.TOPIC_PREFIX)
+        .map(prefix -> prefix + ".")
+        .orElse(table == 0 ? source.topic() : source.topic().substring(0, table));
+  }
+
+  /**
+   * What to log on finding that a source's connector has this prefix. Only the first such finding
+   * counts, since several connectors may write one topic.
+   */
+  static Map<Option, String> optionsFor(Connector source, String prefix) {
+    return prefix.isEmpty()
+            || source.option(Option.TOPIC_PREFIX).isPresent()
+            || prefixOf(source).equals(prefix + ".")
+        ? Map.of()
+        : Map.of(Option.TOPIC_PREFIX, prefix);
   }
 
   /** The point of the ring whose owner reads for this source's family. */

@@ -204,6 +204,9 @@ final class SourceReader {
   }
 
   private FamilyWrites.Outcome save(SourceBatch batch, Gathering gathering) {
+    if (joinsAnotherFamily()) {
+      return FamilyWrites.Outcome.ALTERED;
+    }
     movedKeys.checkDeletes(batch);
     if (decoder.doubts.takeNeedForFreshCheck()) {
       shift.upstream.reviewAfresh(writes.table());
@@ -236,6 +239,19 @@ final class SourceReader {
       }
     }
     return outcome;
+  }
+
+  /** Logs the connector's prefix, if a transaction's event shows that the topic's name lacks it. */
+  private boolean joinsAnotherFamily() {
+    TransactionMark event = transactions.newest();
+    Map<Option, String> learned =
+        event == null || event.order() == 0
+            ? Map.of()
+            : SourceFamily.optionsFor(source, event.prefix());
+    if (!learned.isEmpty()) {
+      shift.alter(learned);
+    }
+    return !learned.isEmpty();
   }
 
   private long lookWhileWaiting() {

@@ -116,6 +116,10 @@ final class UpstreamChecks {
     if (!faults.isEmpty()) {
       throw checks.unchecked.refusal(faults);
     }
+    answers
+        .connector()
+        .flatMap(answer -> answer.settings().prefix())
+        .ifPresent(prefix -> learned.putAll(SourceFamily.optionsFor(source, prefix)));
     if (source.option(Option.ACCEPT_TABLE).isPresent()) {
       learned.putAll(
           Map.of(

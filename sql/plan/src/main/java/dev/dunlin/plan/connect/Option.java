@@ -62,6 +62,8 @@ public enum Option {
   UNCHECKED(Use.SOURCE),
   NEEDS_CHECKS(Use.LEARNED),
   JOINED_MILLIS(Use.LEARNED),
+  /** The {@code topic.prefix} of a Debezium connector that renames this source's topic. */
+  TOPIC_PREFIX(Use.LEARNED),
   TABLE_BASELINE(Use.LEARNED),
   PAST_FAULT(Use.LEARNED),
   EARLIER_CHANGES(Use.LEARNED),
