@@ -31,11 +31,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A reader may die when only some shards have a wave, and the next one then finds the table in
  * that state. Two rules keep a move right. Its new row is saved ahead of the wave, so the values
  * are always under one of the two keys. And no other event of its wave has either key, so the old
- * key gets another row only once the new key's shard has passed the move.
+ * key gets another row only once the new key's shard has passed the move. A wave of whole
+ * transactions needs no row ahead, unless it lacks the move's create or that is bad.
  */
 final class Waves {
   /** {@code ahead} is to be saved first, without passing its places. It has no guards. */
   record Wave(Batch ahead, Batch rows, boolean isGuarded, Batch rejects) {}
+
+  /** A move's new row. {@code create} is the wave's record that stores it, if it has one. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Copy(
+      @Nullable Object @Nullable [] row,
+      ConsumerRecord<byte[], byte[]> record,
+      Optional<ConsumerRecord<byte[], byte[]>> create) {}
 
   /** A conflict does not say whether a wave was too large. */
   static final int TRIES_MAX = 5;
@@ -163,17 +171,24 @@ final class Waves {
   }
 
   private Wave make(SourceRows rows) {
-    SourceRows ahead = new SourceRows(source, table, stamps, (_, _) -> {});
+    List<Copy> copies = new ArrayList<>();
     if (needsStoredRows) {
-      takeWithStoredRows(ahead, rows, new StoredRows(table, new FormerDefaults(source, table)));
+      takeWithStoredRows(copies, rows, new StoredRows(table, new FormerDefaults(source, table)));
     } else {
       next = limit();
       events.subList(firstOfWave, next).forEach(event -> add(event, rows, null));
     }
-    if (batch.hasJoinedEvents(firstOfWave, next)) {
+    boolean isWhole = batch.hasJoinedEvents(firstOfWave, next);
+    if (isWhole) {
       rows.keepWhole();
     }
     SourceRows.Sorted sorted = rows.sort();
+    SourceRows ahead = new SourceRows(source, table, stamps, (_, _) -> {});
+    for (Copy copy : copies) {
+      if (!isWhole || copy.create().map(rows.reasons()::containsKey).orElse(true)) {
+        ahead.add(copy.row(), 1, copy.record(), null);
+      }
+    }
     // A bad row that would go ahead is rejected with its own record.
     return new Wave(ahead.sort().rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
   }
@@ -184,7 +199,7 @@ final class Waves {
     return Math.min(end, Math.max(wanted, batch.transactionEnd(firstOfWave)));
   }
 
-  private void takeWithStoredRows(SourceRows ahead, SourceRows rows, StoredRows stored) {
+  private void takeWithStoredRows(List<Copy> copies, SourceRows rows, StoredRows stored) {
     // For each key, the columns that its last event has left out.
     Map<List<@Nullable Object>, List<Integer>> touched = new HashMap<>();
     Set<List<@Nullable Object>> moved = new HashSet<>();
@@ -213,7 +228,7 @@ final class Waves {
       keys.forEach(key -> touched.put(key, omitted));
       if (isMove) {
         moved.addAll(keys);
-        takeMove(effect, ahead, rows, stored);
+        takeMove(effect, copies, rows, stored);
       } else {
         take(rows, stored);
       }
@@ -221,7 +236,7 @@ final class Waves {
   }
 
   private void takeMove(
-      Decoder.Effect effect, SourceRows ahead, SourceRows rows, StoredRows stored) {
+      Decoder.Effect effect, List<Copy> copies, SourceRows rows, StoredRows stored) {
     ConsumerRecord<byte[], byte[]> record = events.get(next).record();
     @Nullable Object[] to = requireNonNull(effect.needs().movesTo());
     boolean hasCreate = effect.stored() == null && createAfter(next).isPresent();
@@ -238,7 +253,7 @@ final class Waves {
       take(rows, stored);
     }
     if (isCopied) {
-      ahead.add(stored.row(to), 1, record, null);
+      copies.add(new Copy(stored.row(to), record, create.map(_ -> events.get(next - 1).record())));
     }
   }
 

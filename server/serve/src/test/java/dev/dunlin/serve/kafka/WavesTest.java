@@ -46,6 +46,7 @@ class WavesTest {
   private final long[] nextPlaces = new long[SHARDS];
   private Connector source = SOURCE;
   private SourceBatch batch;
+  private boolean isOneTransaction;
 
   @Test
   void theTableEndsEqualToTheDatabaseWhereverReadersDie() {
@@ -126,6 +127,19 @@ class WavesTest {
       }
       assertThat(copies).as(body).isEqualTo(body.equals("short") ? 1 : 0);
     }
+  }
+
+  @Test
+  void aTransactionsChangeOfKeyIsSavedInOneVersion() {
+    isOneTransaction = true;
+    table.put(1L, List.of(1L, 0L, "old"));
+    emit(1, "d", key(1), null);
+    topic.getLast().headers().add("__debezium.newkey", key(2).getBytes(UTF_8));
+    emit(2, "c", null, row(2, 1, UNSENT));
+    Waves.Wave wave = waves(0, 2, 4).next();
+    assertThat(wave.ahead().size()).isZero();
+    assertThat(wave.isGuarded()).isTrue();
+    assertThat(wave.rows().row(1)).startsWith(2L, 1L, "old");
   }
 
   @Test
@@ -268,6 +282,9 @@ class WavesTest {
 
   private Waves waves(Relation.Table into, int from, int to, int eventsInRead) {
     batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system(), () -> 0);
+    if (isOneTransaction) {
+      batch.beginTransaction();
+    }
     topic.subList(from, to).forEach(batch::add);
     StoredRows.Lookup lookup =
         new StoredRows.Lookup() {
