@@ -163,6 +163,40 @@ class SourceFamilyTest {
     rig.awaitRows(shop.sums(), "6|0");
   }
 
+  @Test
+  void aSecondSourceOfATopicTearsNothing(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "twice", 2);
+    rig.sql("CREATE TABLE twice_c (id INT PRIMARY KEY, n SMALLINT)");
+    rig.sql(
+        "CREATE SOURCE twice_c INTO twice_c WITH (%s, format = 'debezium')"
+            .formatted(rig.options(shop.topic("b"))));
+    String sums =
+        "SELECT (SELECT coalesce(sum(n), 0) FROM twice_b), (SELECT coalesce(sum(n), 0) FROM twice_c)";
+    for (int n = 1; n < 20; n += 4) {
+      // The first holds all back. The last takes one half of the second along.
+      shop.send(shop.end(n, 2, 2), shop.end(n + 1, 0, 2), shop.end(n + 2, 1, 1));
+      for (int part = 0; part < 2; part++) {
+        shop.send(
+            shop.event("b", part, n, part + 1, part, 1 - 2 * part),
+            shop.event("b", part, n + 1, part + 1, part, (1 - 2 * part) * (n + 1)));
+      }
+      shop.send(shop.event("b", 0, n + 2, 1, 100 + n, 0));
+      shop.send(shop.event("a", 0, n, 1, 1, n), shop.event("a", 0, n + 2, 1, 1, n + 2));
+      // New readers take all those records at once.
+      for (String source : List.of("a", "b", "c")) {
+        rig.sql("ALTER SOURCE twice_%s SET (ignore_fields = 'f%d')".formatted(source, n));
+      }
+      shop.send(shop.event("a", 1, n, 2, 2, n));
+      String last = "SELECT count(*) FROM twice_c WHERE id = " + (100 + n);
+      Rig.await(
+          () -> {
+            assertThat(rig.sql(sums)).containsExactly("0|0");
+            return rig.sql(last);
+          },
+          List.of("1"));
+    }
+  }
+
   private record Message(String topic, int partition, String key, String value) {
     Message asDelete() {
       return with("'op':'u','after'", "'op':'d','before'");

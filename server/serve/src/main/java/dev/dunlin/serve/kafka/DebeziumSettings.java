@@ -122,8 +122,7 @@ final class DebeziumSettings {
       }
     }
     // A transformation may send records to any topic.
-    if (!values.containsKey("transforms")
-        && !prefix().map(topic::startsWith).orElse(true)) {
+    if (!values.containsKey("transforms") && !prefix().map(topic::startsWith).orElse(true)) {
       findings.add(
           new Finding(
               PREFIX, "the connector writes other topics", "Name the one that writes this."));

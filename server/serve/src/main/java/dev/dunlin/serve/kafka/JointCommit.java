@@ -36,8 +36,8 @@ final class JointCommit {
   private final Map<Partition, Rendezvous.Reader> readers;
   private final Offer own;
 
-  /** Each table asks once for a transaction, since none asks for its own other sources. */
-  private final Set<List<String>> complete = new HashSet<>();
+  /** Each source asks once for a transaction, since none asks for its table's other sources. */
+  private final Set<List<Object>> complete = new HashSet<>();
 
   /** Each has more than the one before. The first has just one transaction. */
   private final List<Map<Offer, Integer>> cuts = new ArrayList<>();
@@ -131,7 +131,7 @@ final class JointCommit {
       for (int at = cut.getOrDefault(offer, offer.first()); at <= last; at++) {
         cut.put(offer, at + 1);
         TransactionMark mark = offer.part(at).mark();
-        if (mark == null || !complete.add(List.of(mark.id(), offer.source.table()))) {
+        if (mark == null || !complete.add(List.of(mark.id(), offer.source.id()))) {
           continue;
         }
         Whereabouts found = new Whereabouts(family, readers, offer, offer.part(at), mark);
