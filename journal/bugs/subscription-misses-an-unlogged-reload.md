@@ -16,6 +16,6 @@ Found by an independent tester (a model) of the connectors to PostgreSQL.
 
 **Test.** `SubscriptionTest.aReloadThatIsNotLoggedStallsIt`, `aReloadThatIsChangedUnloggedStallsIt` and `reloadsBesideOtherWritesDoNotStallIt`.
 
-**Cost.** After each truncate of a table that could be made unlogged, its rows are read from the database, up to three times beside other writes. If they have changed since, the transactions up to then show in one version. The time was not measured.
+**Cost.** After each truncate of a table that could be made unlogged, its rows are read from the database. If they have changed since, the transactions up to then show in one version. The time was not measured.
 
-**What is left.** A key is not compared if other transactions change its bucket, one of 16,384, just after each of three snapshots.
+The first comparison [passed rows that it had not compared](busy-table-hides-a-dropped-partition.md), and [never ended under frequent truncates](frequent-truncates-freeze-a-subscription.md).

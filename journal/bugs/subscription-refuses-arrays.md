@@ -11,3 +11,5 @@ Found by an independent tester (a model) of the connectors to PostgreSQL.
 **Test.** `SubscriptionTest.arraysArriveAndThoseThatDunlinLacksStallIt`.
 
 **Cost.** None.
+
+A second tester (a model) saw `char(5)[]` accepted into `char(2)[]`, where it lost its padding. That is refused now, as `SubscriptionTest.aTableThatCannotBeFollowedIsRefused` shows.

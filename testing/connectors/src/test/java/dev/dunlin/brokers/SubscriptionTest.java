@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.cli.LocalCluster;
 import dev.dunlin.cli.NodeProcess;
 import dev.dunlin.testkit.PostgresServer;
+import dev.dunlin.core.Hashing;
+import java.util.stream.LongStream;
+import java.util.function.LongUnaryOperator;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -462,6 +466,84 @@ class SubscriptionTest {
   }
 
   @Test
+  void updatesOfAllOtherRowsDoNotHideADroppedPartition() throws Exception {
+    pair.there(
+        """
+        CREATE TABLE @ (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF @ FOR VALUES FROM (0) TO (1); CREATE TABLE high PARTITION OF @ DEFAULT;
+        INSERT INTO @ SELECT generate_series(0, 2000), 0 UNION SELECT %d, 0\
+        """
+            .formatted(keyInTheBucketOfZero()));
+    pair.there("CREATE PUBLICATION p FOR TABLE @ WITH (publish_via_partition_root)");
+    pair.subscribeToExisting("@");
+    pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+    disable();
+    pair.there("DROP TABLE low");
+    whileRepeating(
+        // A snapshot's position then lies inside the next update.
+        List.of("SET synchronous_commit = off; UPDATE high SET n = n + 1"),
+        () -> {
+          pair.here("ALTER SUBSCRIPTION @_s ENABLE");
+          pair.awaitState("stalled", "dropped or detached");
+        });
+  }
+
+  /** A comparison sums rows in buckets, by the low bits of this hash of their keys. */
+  private static long keyInTheBucketOfZero() {
+    LongUnaryOperator bucket = id -> Hashing.combine(Hashing.combine(0, id), -2) & 0xFFFF;
+    return LongStream.iterate(1, id -> id + 1)
+        .filter(id -> bucket.applyAsLong(id) == bucket.applyAsLong(0))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void tablesThatAreTruncatedAllTheTimeDoNotHoldUpTheOthers() throws Exception {
+    pair.there(
+        "CREATE TABLE @ (id int PRIMARY KEY); CREATE TABLE @_a (LIKE @ INCLUDING ALL); CREATE TABLE @_b (LIKE @ INCLUDING ALL); CREATE PUBLICATION p FOR ALL TABLES");
+    pair.subscribeToExisting("@, @_a, @_b");
+    pair.awaitState("running", "");
+    whileRepeating(
+        List.of(
+            "TRUNCATE @_a; INSERT INTO @_a VALUES (1)",
+            "TRUNCATE @_b, @_a; INSERT INTO @_b VALUES (2)",
+            "SELECT pg_sleep(0.005)"),
+        () -> {
+          for (int id = 0; id < 3; id++) {
+            pair.there("INSERT INTO @ VALUES (%d)".formatted(id));
+            pair.awaitSame("SELECT * FROM @ ORDER BY 1");
+          }
+        });
+    pair.awaitSame("TABLE @_a UNION ALL TABLE @_b");
+  }
+
+  private interface Steps {
+    void run() throws Exception;
+  }
+
+  private void whileRepeating(List<String> statements, Steps steps) throws Exception {
+    AtomicBoolean isDone = new AtomicBoolean();
+    try (Connection connection = pair.connectThere()) {
+      FutureTask<Boolean> writer =
+          new FutureTask<>(() -> {
+            while (!isDone.get()) {
+              for (String statement : statements) {
+                Rig.rows(connection, pair.named(statement));
+              }
+            }
+            return true;
+          });
+      Thread.startVirtualThread(writer);
+      try {
+        steps.run();
+      } finally {
+        isDone.set(true);
+        var _ = writer.get();
+      }
+    }
+  }
+
+  @Test
   void arraysArriveAndThoseThatDunlinLacksStallIt() throws Exception {
     pair.there(
         "CREATE TABLE @ (id int[] PRIMARY KEY, t text[], n numeric(5, 2)[], v varchar(3)[], c char(2)[], at timestamptz[], b bytea[], j jsonb[], f float8[])");
@@ -757,6 +839,7 @@ class SubscriptionTest {
           has another type | CREATE TABLE @ (id int PRIMARY KEY, at timestamp) | CREATE TABLE @ (id int PRIMARY KEY, at timestamp(3))
           is deferrable | CREATE TABLE @ (id int PRIMARY KEY DEFERRABLE) | SELECT 1
           is not empty | CREATE TABLE @ (id int PRIMARY KEY) | CREATE TABLE @ (id int PRIMARY KEY); INSERT INTO @ VALUES (1)
+          has another type | CREATE TABLE @ (id int PRIMARY KEY, c char(5)[]) | CREATE TABLE @ (id int PRIMARY KEY, c char(2)[])
           has another type | CREATE TABLE @ (id int PRIMARY KEY, n numeric(9, 3)) | CREATE TABLE @ (id int PRIMARY KEY, n numeric(9, 2))
           """)
   void aTableThatCannotBeFollowedIsRefused(String error, String there, String here)

@@ -62,9 +62,9 @@ final class ColumnTypes {
       Type to = local.element();
       return to.equals(Type.TEXT)
           || (isWithin(from, to)
-              && (to.kind() != Type.Kind.VARCHAR
+              && ((to.kind() != Type.Kind.VARCHAR && to.kind() != Type.Kind.CHAR)
                   || to.precision() == Type.ANY
-                  || from.precision() <= to.precision()));
+                  || (from.precision() != Type.ANY && from.precision() <= to.precision())));
     }
     if (given.kind() != local.kind()) {
       return (given.equals(Type.JSON) && local.equals(Type.JSONB))

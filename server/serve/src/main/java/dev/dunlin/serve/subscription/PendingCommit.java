@@ -24,11 +24,13 @@ import dev.dunlin.serve.transaction.SavedRows;
 import dev.dunlin.serve.transaction.Workspace;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -62,6 +64,9 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   private @Nullable Workspace workspace;
   private Optional<String> positionText;
   private Future<?> inFlight = CompletableFuture.completedFuture(true);
+
+  /** The tables that the workspace leaves with no rows. */
+  private final Set<String> emptied = new HashSet<>();
 
   /** The commit in flight, if it went with no workspace. */
   private @Nullable Direct direct;
@@ -143,7 +148,11 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   void truncate(TableChanges changes) {
     changes.clear();
-    scan(changes.table, changes.table.primaryKey(), rows -> put(changes.table, rows.negate()));
+    // With a read for each, a backlog of truncates could grow faster than it is applied.
+    if (!emptied.contains(changes.table.name())) {
+      scan(changes.table, changes.table.primaryKey(), rows -> put(changes.table, rows.negate()));
+      emptied.add(changes.table.name());
+    }
   }
 
   /** Gives some columns of the rows that a table will have after this commit. */
@@ -268,6 +277,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   private void put(Relation.Table table, Batch rows) {
     if (!rows.isEmpty()) {
+      emptied.remove(table.name());
       var _ = workspace().write(table, new Mutation.Put(rows), NO_ID, savedRows(), false);
     }
   }
@@ -315,6 +325,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
     if (workspace != null) {
       workspace.close();
       workspace = null;
+      emptied.clear();
     }
   }
 }

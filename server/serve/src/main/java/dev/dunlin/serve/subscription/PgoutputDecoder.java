@@ -105,7 +105,13 @@ final class PgoutputDecoder {
     return commitEnd;
   }
 
+  /** Where the transaction that a message begins is committed, or 0 for any other message. */
+  static long commitPosition(ByteBuffer message) {
+    return message.get(message.position()) == 'B' ? message.getLong(message.position() + 1) : 0;
+  }
+
   void accept(ByteBuffer message) {
+    long commitPosition = commitPosition(message);
     byte kind = message.get();
     Optional<String> described = justDescribed;
     if (kind != 'R' && kind != 'Y') {
@@ -119,7 +125,7 @@ final class PgoutputDecoder {
       case 'B' -> {
         transaction = Position.Transaction.read(message);
         schema.noteTransaction(transaction.id());
-        comparisons.noteTransaction(transaction.id());
+        comparisons.noteTransaction(transaction.id(), commitPosition);
         withNewFiles.clear();
         isInTransaction = true;
       }
@@ -212,11 +218,14 @@ final class PgoutputDecoder {
     int textBytes = message.remaining();
     TableChanges changes = target.changes();
     @Nullable Object[] first = tuple(target, message);
+    comparisons.beforeChange(changes.table.name(), first, transaction.id());
     if (kind == 'D') {
       changes.delete(first);
       rowChecks.noteDelete(changes, first);
     } else {
       @Nullable Object[] row = message.hasRemaining() ? tuple(target, message) : first;
+      changes.completeKey(first, row);
+      comparisons.beforeChange(changes.table.name(), row, transaction.id());
       changes.update(first, row);
       rowChecks.notePut(
           changes,
@@ -225,9 +234,7 @@ final class PgoutputDecoder {
           withNewFiles.contains(changes),
           untrusted(target, row),
           transaction.id());
-      comparisons.noteChange(changes.table.name(), row, transaction.id());
     }
-    comparisons.noteChange(changes.table.name(), first, transaction.id());
     commit.count(changes, textBytes);
   }
 
@@ -253,7 +260,7 @@ final class PgoutputDecoder {
             commit.truncate(target.changes());
             String name = target.changes().table.name();
             schema.noteTruncate(name, transaction.id());
-            rowChecks.noteTruncate(target.changes());
+            rowChecks.forget(target.changes());
             if (schema.isPartitioned(name)) {
               withNewFiles.add(target.changes());
             }

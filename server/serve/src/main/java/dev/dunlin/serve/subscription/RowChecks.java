@@ -90,8 +90,12 @@ final class RowChecks {
     var _ = remove(table, key);
   }
 
-  void noteTruncate(TableChanges table) {
+  /** Call when a table's rows are gone, or have all been compared. */
+  void forget(TableChanges table) {
     tables.remove(table);
+    if (tables.isEmpty()) {
+      heldUntilPosition = 0;
+    }
   }
 
   /** Whether the transactions before a position may be committed. Throws if they never may. */

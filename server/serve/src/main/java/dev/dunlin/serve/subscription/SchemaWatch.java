@@ -151,7 +151,8 @@ final class SchemaWatch {
 
   /** Whether the transactions before a position may be committed. Throws if they never may. */
   boolean allowsCommit(long position) throws SQLException {
-    if (unjudged != null && !mustAskAfresh && position < walPosition) {
+    boolean hasWaited = unjudged != null;
+    if (hasWaited && position < walPosition) {
       return false;
     }
     if (probe.isDue()) {
@@ -170,7 +171,7 @@ final class SchemaWatch {
       askedAtNanos = System.nanoTime();
       mustAskAfresh = false;
     }
-    if (unjudged != null && judge(unjudged, position)) {
+    if (unjudged != null && judge(unjudged, !hasWaited && position < walPosition)) {
       judged = unjudged;
       unjudged = null;
     }
@@ -185,8 +186,11 @@ final class SchemaWatch {
     }
   }
 
-  /** False if a truncate that has not been read yet may explain what has changed. */
-  private boolean judge(Publication now, long position) {
+  /**
+   * False if a truncate that has not been read yet may explain what has changed. That is awaited
+   * only once, since each look may find a newer one.
+   */
+  private boolean judge(Publication now, boolean mayWait) {
     Map<String, TableBaseline> next = new HashMap<>();
     for (String name : subscription.tables()) {
       PublishedTable table = now.table(subscription, name);
@@ -200,8 +204,14 @@ final class SchemaWatch {
       }
       checkDescribed(table);
       doubt(table).ifPresent(doubts::add);
+      if (!doubts.isEmpty() && comparisons.isComparing(table)) {
+        // The rows decide this commit. The baseline stays, so the next one meets the doubt again.
+        table.checkFits(local);
+        mustAskAfresh = true;
+        continue;
+      }
       if (!doubts.isEmpty()) {
-        if (position < now.walPosition()) {
+        if (mayWait) {
           return false;
         }
         comparisons.doubt(name, doubts.getFirst());

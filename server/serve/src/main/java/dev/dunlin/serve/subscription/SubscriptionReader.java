@@ -189,6 +189,10 @@ public final class SubscriptionReader {
       host.checkRunning();
       ByteBuffer message = stream.poll();
       if (message != null) {
+        long next = PgoutputDecoder.commitPosition(message);
+        if (comparisons.endsBefore(next) && !offerCommit(stream, next)) {
+          return;
+        }
         decoder.accept(message);
       }
       if (!decoder.isInTransaction()) {
@@ -198,12 +202,8 @@ public final class SubscriptionReader {
             message != null
                 && commit.needsWorkspace()
                 && System.nanoTime() - sentAtNanos < COLLECT_NANOS;
-        if (!collectsMore && (commit.isFull() || !commit.isSending())) {
-          confirm(stream);
-          if (!tablesOf(subscription, host.database().catalog()).equals(tables)) {
-            return;
-          }
-          sendIfDue();
+        if (!collectsMore && (commit.isFull() || !commit.isSending()) && !offerCommit(stream, received)) {
+          return;
         }
       }
       if (isWorking && System.nanoTime() - reportedAtNanos > REPORT_NANOS) {
@@ -214,6 +214,16 @@ public final class SubscriptionReader {
         ReplicationStream.pause();
       }
     }
+  }
+
+  /** All transactions before the position have been read. False if a table here was altered. */
+  private boolean offerCommit(ReplicationStream stream, long position) throws SQLException {
+    confirm(stream);
+    if (!tablesOf(subscription, host.database().catalog()).equals(tables)) {
+      return false;
+    }
+    sendIfDue(position);
+    return true;
   }
 
   private void confirm(ReplicationStream stream) {
@@ -229,12 +239,17 @@ public final class SubscriptionReader {
     }
   }
 
-  private void sendIfDue() throws SQLException {
-    if (!schema.allowsCommit(received)
-        || !comparisons.allowsCommit(received, schema.judged())
-        || !rowChecks.allowsCommit(received)) {
+  private void sendIfDue(long position) throws SQLException {
+    if (comparisons.waitsAt(position)
+        || !schema.allowsCommit(position)
+        || !comparisons.allowsCommit(position, schema.judged())) {
       return;
     }
+    comparisons.equalTables().forEach(name -> rowChecks.forget(commit.table(name)));
+    if (!rowChecks.allowsCommit(position)) {
+      return;
+    }
+    comparisons.noteCommit();
     isWorking |= saved >= schema.walPosition();
     if (!commit.isEmpty()
         || (received > sent && System.nanoTime() - sentAtNanos > IDLE_SAVE_NANOS)) {

@@ -59,11 +59,15 @@ final class TableChanges {
     changes.put(keyOf(key), new Change(key, -1, null));
   }
 
-  /** {@code oldKey} is the row itself unless PostgreSQL has sent another. */
-  void update(@Nullable Object[] oldKey, @Nullable Object[] row) {
+  /** PostgreSQL leaves out a large value of a key too, if it did not change. */
+  void completeKey(@Nullable Object[] oldKey, @Nullable Object[] row) {
     for (int c : table.primaryKey()) {
       row[c] = row[c] == UNCHANGED ? oldKey[c] : row[c];
     }
+  }
+
+  /** The row's key is complete. {@code oldKey} is the row itself unless PostgreSQL has sent another. */
+  void update(@Nullable Object[] oldKey, @Nullable Object[] row) {
     Object key = keyOf(row);
     @Nullable Object[] storedKey = null;
     if (Arrays.asList(row).contains(UNCHANGED)) {

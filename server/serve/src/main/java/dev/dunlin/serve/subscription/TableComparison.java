@@ -1,6 +1,7 @@
 package dev.dunlin.serve.subscription;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Hashing;
 import java.sql.Connection;
@@ -18,14 +19,11 @@ import org.postgresql.copy.CopyOut;
  * boiled down to sums of its rows' hashes, in buckets by key.
  *
  * <p>The database is ahead of the stream, so a difference counts only once the stream has all that
- * the snapshot saw. By then it may have a few later transactions too. The buckets that those have
- * changed are left to another snapshot.
+ * the snapshot saw. Transactions that it lacks may come before some that it saw. So a bucket is
+ * compared just before the first change that the snapshot lacks.
  */
 final class TableComparison {
   private static final int BUCKET_COUNT = 1 << 14;
-
-  /** A key that changes all the time would keep its bucket from ever being compared. */
-  private static final int SNAPSHOTS_MAX = 3;
 
   private static final int WAL_PAGE_BYTES = 8192;
   private static final int WAL_PAGE_HEADER_BYTES_MAX = 40;
@@ -36,98 +34,100 @@ final class TableComparison {
     UNDECIDED
   }
 
-  final String problem;
+  /** The positions at which to compare. The stream has all that the snapshot saw by the last. */
+  final NavigableSet<Long> positions = new TreeSet<>();
 
-  private final ReaderHost host;
+  final PublishedTable published;
+
   private final PendingCommit commit;
   private final TableChanges table;
+  private final List<Integer> places;
+  private final long[] sums = new long[BUCKET_COUNT];
+
+  /** The buckets that were not compared since their last change that the snapshot has. */
   private final BitSet uncompared = new BitSet();
+
   private final BitSet changedLater = new BitSet();
-
-  /** The positions at which to compare. The stream has all that the snapshot saw by the last. */
-  private final NavigableSet<Long> positions = new TreeSet<>();
-
-  private long[] sums = {};
-  private List<Integer> places = List.of();
+  private final BitSet differing = new BitSet();
   private @Nullable Visibility snapshot;
-  private int snapshotCount;
 
-  TableComparison(ReaderHost host, PendingCommit commit, TableChanges table, String problem) {
-    this.host = host;
+  TableComparison(PendingCommit commit, PublishedTable published) {
     this.commit = commit;
-    this.table = table;
-    this.problem = problem;
+    this.published = published;
+    table = commit.table(published.name());
+    places = published.placesIn(table.table);
     uncompared.set(0, BUCKET_COUNT);
   }
 
-  boolean hasSnapshot() {
-    return snapshot != null;
-  }
-
-  /** Whether the snapshot, which may be yet to come, has this transaction of the stream. */
+  /** Whether the snapshot has this transaction of the stream. */
   boolean covers(int transaction) {
-    return snapshot == null || snapshot.sees(transaction);
+    return requireNonNull(snapshot).sees(transaction);
   }
 
-  void noteLaterChange(@Nullable Object[] row) {
-    changedLater.set(bucketOf(row));
-  }
-
-  /** Call between transactions. With no snapshot yet, queries must see all that have been read. */
-  Outcome advance(long position, PublishedTable published) throws SQLException {
-    if (snapshot == null) {
-      readSnapshot(published);
-    } else if (position < positions.first()) {
-      return Outcome.UNDECIDED;
+  void beforeChange(@Nullable Object[] key, int transaction) {
+    int bucket = bucketOf(key);
+    if (covers(transaction)) {
+      uncompared.set(bucket);
+      return;
     }
-    positions.headSet(position, true).clear();
+    if (isDue(bucket)) {
+      compare();
+    }
+    changedLater.set(bucket);
+  }
+
+  void noteCoveredTruncate() {
+    uncompared.set(0, BUCKET_COUNT);
+  }
+
+  /** Undecided if a bucket had a change that the snapshot has after one that it lacks. */
+  Outcome outcome() {
+    if (uncompared.stream().anyMatch(this::isDue)) {
+      compare();
+    }
+    if (differing.stream().anyMatch(bucket -> !uncompared.get(bucket))) {
+      return Outcome.DIFFERENT;
+    }
+    return uncompared.isEmpty() ? Outcome.EQUAL : Outcome.UNDECIDED;
+  }
+
+  private boolean isDue(int bucket) {
+    return uncompared.get(bucket) && !changedLater.get(bucket);
+  }
+
+  private void compare() {
     long[] rest = sums.clone();
     commit.forEachRow(table, places, row -> rest[bucketOf(row)] -= hash(row, places));
-    if (uncompared.stream().anyMatch(bucket -> rest[bucket] != 0 && !changedLater.get(bucket))) {
-      return positions.isEmpty() ? Outcome.DIFFERENT : Outcome.UNDECIDED;
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      if (isDue(bucket)) {
+        differing.set(bucket, rest[bucket] != 0);
+        uncompared.clear(bucket);
+      }
     }
-    uncompared.and(changedLater);
-    snapshot = null;
-    return uncompared.isEmpty() || snapshotCount == SNAPSHOTS_MAX
-        ? Outcome.EQUAL
-        : Outcome.UNDECIDED;
   }
 
-  private void readSnapshot(PublishedTable published) throws SQLException {
-    snapshotCount++;
-    sums = new long[BUCKET_COUNT];
-    places = published.placesIn(table.table);
-    changedLater.clear();
-    positions.clear();
-    try (Connection connection = new Publisher(host.connector()).connect()) {
-      var _ = GuardedSocket.under(connection);
-      connection.setAutoCommit(false);
-      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
-      // Its locks must precede the snapshot, which would see no row of a later file.
-      Publisher.execute(connection, "SELECT FROM %s LIMIT 0".formatted(published.source()));
-      CopyOut lines =
-          connection
-              .unwrap(PGConnection.class)
-              .getCopyAPI()
-              .copyOut(
-                  // One statement has one snapshot. Only the row that describes it ends with
-                  // anything but NULL.
-                  """
-                  COPY (SELECT %sconcat_ws(' ', pg_current_snapshot(), pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn())
-                    UNION ALL SELECT %s, NULL FROM %s) TO STDOUT\
-                  """
-                      .formatted(
-                          "NULL, ".repeat(places.size()),
-                          published.columnList(),
-                          published.source()));
-      for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
-        host.checkRunning();
-        if (line[line.length - 2] == 'N') {
-          @Nullable Object[] row = Snapshot.parse(line, places, table);
-          sums[bucketOf(row)] += hash(row, places);
-        } else {
-          describeSnapshot(new String(line, UTF_8));
-        }
+  /** Call once, with the table locked. Queries must see all transactions that have been read. */
+  void readSnapshot(Connection connection, ReaderHost host) throws SQLException {
+    CopyOut lines =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut(
+                // One statement has one snapshot. Only the row that describes it ends with
+                // anything but NULL.
+                """
+                COPY (SELECT %sconcat_ws(' ', pg_current_snapshot(), pg_current_wal_flush_lsn(), pg_current_wal_insert_lsn())
+                  UNION ALL SELECT %s, NULL FROM %s) TO STDOUT\
+                """
+                    .formatted(
+                        "NULL, ".repeat(places.size()), published.columnList(), published.source()));
+    for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
+      host.checkRunning();
+      if (line[line.length - 2] == 'N') {
+        @Nullable Object[] row = Snapshot.parse(line, places, table);
+        sums[bucketOf(row)] += hash(row, places);
+      } else {
+        describeSnapshot(new String(line, UTF_8));
       }
     }
   }
