@@ -254,6 +254,33 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void theTableUnderAViewIsFilledAgainAfterATruncate() throws Exception {
+    sinkThroughViews();
+    pair.there("TRUNCATE stored");
+    pair.here("INSERT INTO @ VALUES (3, 3)");
+    awaitSameThere("SELECT id, place FROM @ ORDER BY id");
+  }
+
+  @Test
+  void aRefillThroughAViewCascadesIntoNoOtherTable() throws Exception {
+    sinkThroughViews();
+    pair.there(
+        "CREATE TABLE notes (id INT REFERENCES stored ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
+    pair.there("UPDATE stored SET place = -place; UPDATE stored SET place = 3 + place");
+    pair.here("ALTER TABLE @ ADD n INT");
+    awaitStall("duplicate");
+    assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  private void sinkThroughViews() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, place INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
+    pair.there(
+        "CREATE TABLE stored (id INT PRIMARY KEY, place INT UNIQUE, n INT); CREATE VIEW middle AS TABLE stored; CREATE VIEW @ AS TABLE middle");
+    pair.sinkToTable("@", "");
+    awaitSameThere("SELECT id, place FROM @ ORDER BY id");
+  }
+
+  @Test
   void aTableThatWasEmptiedOrChangedIsFilledAgain() throws Exception {
     pair.here(ALERTS + "; INSERT INTO @ VALUES (3, 7, 500), (4, 7, 500)");
     pair.sinkToTable("@_v", ", key = 'rule'");

@@ -36,13 +36,11 @@ final class Refill {
   static boolean givesWayToDelete(TargetDatabase database, String table) throws SQLException {
     return database
         .run(
-            """
-            WITH parts AS (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass))
+            TargetShape.WITH_PARTS + """
             SELECT 1 WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
               AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE parts) AND tgtype & ? <> 0)
               AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class IN (TABLE parts))\
             """,
-            table,
             table,
             TRIGGER_ON_DELETE)
         .isPresent();
@@ -63,7 +61,7 @@ final class Refill {
     findDifference(identity);
     if (database
         .run(
-            "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid = ?::regclass",
+            TargetShape.WITH_PARTS + "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid IN (TABLE parts)",
             table)
         .isPresent()) {
       applyDeletesLast(identity);
@@ -148,8 +146,7 @@ final class Refill {
       database.run("ROLLBACK TO refill");
       if (database
           .run(
-              "SELECT 1 FROM pg_constraint WHERE confrelid IN (SELECT ?::regclass UNION SELECT relid FROM pg_partition_tree(?::regclass))",
-              table,
+              TargetShape.WITH_PARTS + "SELECT 1 FROM pg_constraint WHERE confrelid IN (TABLE parts)",
               table)
           .isPresent()) {
         throw failure;

@@ -13,15 +13,26 @@ import tools.jackson.databind.json.JsonMapper;
  * @param storage changes whenever the table may have lost its rows with no DELETE
  */
 record TargetShape(long oid, String storage, Map<String, Column> columns) {
+  /** Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it. */
+  static final String WITH_PARTS =
+      """
+      WITH RECURSIVE given (target) AS (SELECT ?::regclass), parts (part) AS (
+        SELECT target::oid FROM given
+        UNION SELECT below FROM parts, LATERAL (
+          SELECT relid::oid FROM pg_partition_tree(part)
+          UNION SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid
+            WHERE ev_class = part AND ev_type = '1' AND refclassid = 'pg_class'::regclass) found (below))
+      """;
+
   /** A crash empties an unlogged table in place. It also resets the server's statistics. */
   private static final String QUERY =
-      """
+      WITH_PARTS + """
       SELECT json_build_object(
         'oid', target::oid::bigint,
         'storage', (
           SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
             SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
-          FROM pg_class WHERE oid = ANY (ARRAY(SELECT target UNION SELECT relid FROM pg_partition_tree(target)))),
+          FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
         'columns', (
           WITH RECURSIVE typed AS (
             SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
@@ -30,7 +41,7 @@ record TargetShape(long oid, String storage, Map<String, Column> columns) {
             'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
             'type', format_type(atttypid, atttypmod))), '{}')
           FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
-      FROM (SELECT ?::regclass) given (target)\
+      FROM given\
       """;
 
   /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
