@@ -320,6 +320,56 @@ class SinkMigrationsTest {
   }
 
   @Test
+  void anIdleWebhookFollowsReplacesThatComeWhileItStartsAgain(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_idle");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY)");
+    pair.here(VIEW + "SELECT id FROM @");
+    try (Hook hook = new Hook()) {
+      createWebhookOfEvents("@_v", pair, hook);
+      pair.here("INSERT INTO @ VALUES (1)");
+      awaitEqual("webhook", () -> hook.rows(List.of("id")), List.of("id=1"));
+      for (int turn = 0; turn < 6; turn++) {
+        Thread.sleep(50L * turn);
+        pair.here(VIEW + "SELECT id, 1 AS n%d FROM @".formatted(turn));
+      }
+      awaitEqual("webhook", () -> hook.rows(List.of("id")), List.of("id=1|n5=1"));
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void eventsBetweenTwoFillsOfAColumnAreAGap(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_stale");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT)");
+    pair.here("ALTER TABLE @ ADD x BIGINT");
+    try (Hook hook = new Hook()) {
+      createWebhookOfEvents("@", pair, hook);
+      hook.isDown = true;
+      pair.here("INSERT INTO @ VALUES (1, 900, 10)");
+      pair.awaitSink("@_w", "stalled", "503");
+      pair.here("UPDATE @ SET x = n; ALTER TABLE @ DROP n; ALTER TABLE @ RENAME x TO n");
+      pair.awaitSink("@_w", "stalled", "another column%accept_gap");
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void anIdleWebhookFollowsAChangeOfTypeThatKeepsTheOldColumn(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_kept");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 5)");
+    try (Hook hook = new Hook()) {
+      createWebhookOfEvents("@", pair, hook);
+      pair.here(
+          "BEGIN; ALTER TABLE @ ADD x BIGINT; UPDATE @ SET x = 100 * n; ALTER TABLE @ RENAME n TO was; ALTER TABLE @ RENAME x TO n; COMMIT");
+      awaitEqual("webhook", () -> hook.rows(List.of("id")), List.of("id=1|was=5|n=500"));
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
   void aWebhookThatOftenFailsEndsItsBacklogAcrossANewColumn(Rig rig) throws Exception {
     Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_limited");
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, note TEXT)");
@@ -344,11 +394,20 @@ class SinkMigrationsTest {
 
   private static void createSinksOfEvents(String relation, Subscribed pair, Hook hook, Rig rig)
       throws Exception {
-    String sink = "CREATE SINK %s FROM " + relation + " WITH (%s, snapshot = 'false')";
-    pair.here(sink.formatted("@_w", "url = '%s'".formatted(hook.url())));
-    pair.here(sink.formatted("@_k", rig.options("@")));
-    pair.awaitSink("@_w", "running", "");
-    pair.awaitSink("@_k", "running", "");
+    createWebhookOfEvents(relation, pair, hook);
+    createSinkOfEvents("@_k", relation, rig.options("@"), pair);
+  }
+
+  private static void createWebhookOfEvents(String relation, Subscribed pair, Hook hook)
+      throws Exception {
+    createSinkOfEvents("@_w", relation, "url = '%s'".formatted(hook.url()), pair);
+  }
+
+  private static void createSinkOfEvents(
+      String name, String relation, String options, Subscribed pair) throws Exception {
+    pair.here(
+        "CREATE SINK %s FROM %s WITH (%s, snapshot = 'false')".formatted(name, relation, options));
+    pair.awaitSink(name, "running", "");
   }
 
   private static List<String> columnsOf(String relation, Subscribed pair) throws Exception {

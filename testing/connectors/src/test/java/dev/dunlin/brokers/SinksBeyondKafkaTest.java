@@ -273,7 +273,8 @@ class SinksBeyondKafkaTest {
   }
 
   private void sinkThroughViews() throws Exception {
-    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, place INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, place INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
     pair.there(
         "CREATE TABLE stored (id INT PRIMARY KEY, place INT UNIQUE, n INT); CREATE VIEW middle AS TABLE stored; CREATE VIEW @ AS TABLE middle");
     pair.sinkToTable("@", "");

@@ -36,11 +36,12 @@ final class Refill {
   static boolean givesWayToDelete(TargetDatabase database, String table) throws SQLException {
     return database
         .run(
-            TargetShape.WITH_PARTS + """
-            SELECT 1 WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
-              AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE parts) AND tgtype & ? <> 0)
-              AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class IN (TABLE parts))\
-            """,
+            TargetShape.WITH_PARTS
+                + """
+                SELECT 1 WHERE NOT has_database_privilege(current_database(), 'TEMPORARY')
+                  AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (TABLE parts) AND tgtype & ? <> 0)
+                  AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class IN (TABLE parts))\
+                """,
             table,
             TRIGGER_ON_DELETE)
         .isPresent();
@@ -61,7 +62,8 @@ final class Refill {
     findDifference(identity);
     if (database
         .run(
-            TargetShape.WITH_PARTS + "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid IN (TABLE parts)",
+            TargetShape.WITH_PARTS
+                + "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid IN (TABLE parts)",
             table)
         .isPresent()) {
       applyDeletesLast(identity);
@@ -146,7 +148,8 @@ final class Refill {
       database.run("ROLLBACK TO refill");
       if (database
           .run(
-              TargetShape.WITH_PARTS + "SELECT 1 FROM pg_constraint WHERE confrelid IN (TABLE parts)",
+              TargetShape.WITH_PARTS
+                  + "SELECT 1 FROM pg_constraint WHERE confrelid IN (TABLE parts)",
               table)
           .isPresent()) {
         throw failure;

@@ -1,34 +1,81 @@
 package dev.dunlin.serve.sink;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Changes;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
-/** Judges a table's changes from before the name of one column passed to another. */
-record ReusedNames(Relation.Table table, ColumnHistory history) {
-  /**
-   * Whether some rows of the live columns can be sent under today's names. They can if the column
-   * that has taken a dropped one's name was added and has been filled, as in a change of type.
-   */
-  boolean fit(Batch rows) {
-    List<Integer> live = DroppedColumns.livePlaces(table.fields());
+/**
+ * Judges a table's changes from before the name of one column passed to another, in their order.
+ *
+ * <p>A row can be sent under today's names if the column that has taken the name is the newer one
+ * and has been filled, as in a change of type. The row must also have stayed so until the name
+ * passed. An earlier state of it may have what a fill left before the old column was written again.
+ */
+final class ReusedNames {
+  /** With more rows than this, any later version counts as changing one of them. */
+  private static final int KEYS_MAX = 1 << 16;
+
+  final Relation.Table table;
+
+  private final ColumnHistory history;
+  private final List<Integer> live;
+  private final Set<Long> keyHashes = new HashSet<>();
+  private long lastVersion;
+
+  ReusedNames(Relation.Table table, ColumnHistory history) {
+    this.table = table;
+    this.history = history;
+    live = DroppedColumns.livePlaces(table.fields());
+  }
+
+  /** False if these changes, or earlier ones of their rows, cannot be sent. */
+  boolean fit(Changes changes) {
+    if (changes.rows().isEmpty()) {
+      return true;
+    }
+    boolean hasReusedName = false;
     for (ColumnHistory.Former former : history.former()) {
       for (int c = 0; c < live.size(); c++) {
         int place = live.get(c);
-        if (place != former.place()
-            && table.fields().get(place).name().equals(former.name())
-            && !(table.fields().get(former.place()).isDropped() && isFilled(place, rows, c))) {
-          return rows.isEmpty();
+        if (place != former.place() && table.fields().get(place).name().equals(former.name())) {
+          boolean succeeds =
+              place > former.place() || table.fields().get(former.place()).isDropped();
+          if (!succeeds || !isFilled(place, changes.rows(), c)) {
+            return false;
+          }
+          hasReusedName = true;
         }
       }
     }
-    return true;
+    return !hasReusedName || areFirstOfTheirRows(changes);
+  }
+
+  private boolean areFirstOfTheirRows(Changes changes) {
+    if (changes.ops().stream().anyMatch(ChangeOp::removes)) {
+      return false;
+    }
+    if (table.key().isEmpty()) {
+      return true;
+    }
+    if (keyHashes.size() >= KEYS_MAX) {
+      return changes.version() == lastVersion;
+    }
+    lastVersion = changes.version();
+    List<Column> key =
+        table.primaryKey().stream().map(c -> changes.rows().column(live.indexOf(c))).toList();
+    return LongStream.of(Hashing.hash(key, changes.rows().size())).allMatch(keyHashes::add);
   }
 
   private boolean isFilled(int place, Batch rows, int column) {

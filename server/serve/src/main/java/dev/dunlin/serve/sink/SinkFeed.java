@@ -101,9 +101,9 @@ public final class SinkFeed implements AutoCloseable {
   }
 
   private static boolean allFit(long after, long last, ReusedNames names, SinkHost host) {
-    try (SinkFeed early = resumed(after, names.table(), host).orElse(null)) {
+    try (SinkFeed early = resumed(after, names.table, host).orElse(null)) {
       while (early != null && early.nextVersion() <= last) {
-        if (!names.fit(early.take().rows())) {
+        if (!names.fit(early.take())) {
           return false;
         }
       }
@@ -164,6 +164,8 @@ public final class SinkFeed implements AutoCloseable {
       if (!isAtSnapshot && version > 0 && end.state().equals(SqlState.DATATYPE_MISMATCH)) {
         // The next try must know that nothing is left of the old columns.
         host.reportDelivered(version);
+        // It is no stall: the next replace would not wait for a sink that shows as stalled.
+        throw new SinkLayout.Changed();
       }
       throw end;
     }

@@ -13,7 +13,9 @@ import tools.jackson.databind.json.JsonMapper;
  * @param storage changes whenever the table may have lost its rows with no DELETE
  */
 record TargetShape(long oid, String storage, Map<String, Column> columns) {
-  /** Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it. */
+  /**
+   * Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it.
+   */
   static final String WITH_PARTS =
       """
       WITH RECURSIVE given (target) AS (SELECT ?::regclass), parts (part) AS (
@@ -26,23 +28,24 @@ record TargetShape(long oid, String storage, Map<String, Column> columns) {
 
   /** A crash empties an unlogged table in place. It also resets the server's statistics. */
   private static final String QUERY =
-      WITH_PARTS + """
-      SELECT json_build_object(
-        'oid', target::oid::bigint,
-        'storage', (
-          SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
-            SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
-          FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
-        'columns', (
-          WITH RECURSIVE typed AS (
-            SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
-            UNION ALL SELECT attname, attnum, typbasetype, typtypmod FROM typed JOIN pg_type ON oid = atttypid WHERE typtype = 'd')
-          SELECT coalesce(json_object_agg(attname, json_build_object(
-            'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
-            'type', format_type(atttypid, atttypmod))), '{}')
-          FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
-      FROM given\
-      """;
+      WITH_PARTS
+          + """
+          SELECT json_build_object(
+            'oid', target::oid::bigint,
+            'storage', (
+              SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
+                SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
+              FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
+            'columns', (
+              WITH RECURSIVE typed AS (
+                SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
+                UNION ALL SELECT attname, attnum, typbasetype, typtypmod FROM typed JOIN pg_type ON oid = atttypid WHERE typtype = 'd')
+              SELECT coalesce(json_object_agg(attname, json_build_object(
+                'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
+                'type', format_type(atttypid, atttypmod))), '{}')
+              FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
+          FROM given\
+          """;
 
   /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
   record Column(int number, long typeOid, int typeModifier, String type) {}

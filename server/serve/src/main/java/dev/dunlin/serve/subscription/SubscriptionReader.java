@@ -202,7 +202,9 @@ public final class SubscriptionReader {
             message != null
                 && commit.needsWorkspace()
                 && System.nanoTime() - sentAtNanos < COLLECT_NANOS;
-        if (!collectsMore && (commit.isFull() || !commit.isSending()) && !offerCommit(stream, received)) {
+        if (!collectsMore
+            && (commit.isFull() || !commit.isSending())
+            && !offerCommit(stream, received)) {
           return;
         }
       }

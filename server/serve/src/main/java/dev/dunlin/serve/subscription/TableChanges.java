@@ -66,7 +66,9 @@ final class TableChanges {
     }
   }
 
-  /** The row's key is complete. {@code oldKey} is the row itself unless PostgreSQL has sent another. */
+  /**
+   * The row's key is complete. {@code oldKey} is the row itself unless PostgreSQL has sent another.
+   */
   void update(@Nullable Object[] oldKey, @Nullable Object[] row) {
     Object key = keyOf(row);
     @Nullable Object[] storedKey = null;

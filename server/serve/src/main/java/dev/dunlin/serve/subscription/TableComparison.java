@@ -120,7 +120,9 @@ final class TableComparison {
                   UNION ALL SELECT %s, NULL FROM %s) TO STDOUT\
                 """
                     .formatted(
-                        "NULL, ".repeat(places.size()), published.columnList(), published.source()));
+                        "NULL, ".repeat(places.size()),
+                        published.columnList(),
+                        published.source()));
     for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
       host.checkRunning();
       if (line[line.length - 2] == 'N') {

@@ -207,7 +207,8 @@ final class TableComparisons {
     for (int at = 0; at < tables.size(); at++) {
       if (at == 1) {
         Publisher.execute(
-            connection, "SET LOCAL lock_timeout = " + Math.ceilDiv(LOCK_WAIT_MILLIS, tables.size()));
+            connection,
+            "SET LOCAL lock_timeout = " + Math.ceilDiv(LOCK_WAIT_MILLIS, tables.size()));
       }
       try {
         Publisher.execute(connection, "SELECT FROM %s LIMIT 0".formatted(tables.get(at).source()));
