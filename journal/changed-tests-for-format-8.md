@@ -19,17 +19,18 @@ The huge value of `SubscriptionMemoryTest` and four cases of `DebeziumTransactio
 
 ## After 600c719d
 
-Another reviewer (a model), who wrote none of them, read each change to an existing test or checker from 600c719d to ba441992. The fixes were not taken out again.
+Another reviewer (a model), who wrote none of them, read each change to an existing test or checker from 600c719d to 969f8d68. The fixes were not taken out again.
 No seed or time-out changed, and one limit did. The first three rows were made strict again, and then passed in one run each.
 
 | change | verdict |
 |---|---|
-| `SmallNodeTest`, a sink with many keys | The old stall was the bug. But the new check took the topic's end for a count of tombstones, which any records would pass. Each of the 700 keys must now end in a committed tombstone |
+| `SmallNodeTest`, a sink with many keys | The old stall was the bug. But the new check took the topic's end for a count of tombstones, which any records would pass. Each of the 700 keys must now end in a committed tombstone. A later wait for the sink's first version loosens nothing |
 | `UpstreamChecksTest`, a source that cannot ask | The advice got shorter, and the test still waived `transactions`, so it no longer showed that the advice is enough. It follows the advice again |
 | `ClientFaultsTest`, spellings of an address | It had lost its first pair, and in one total a missed wait could offset a needless one. The pair is back, and the count is checked after each write |
 | `CheckpointsTest`, a copy that waits for room | **The limit that moved.** The copy had to end on a disk of twice the shard, and now on one of 2.75 times. The old size asserted the bug: it left no room to merge the shard, and so none to delete. The copy must now wait there, so both sides are checked. The cost is that such a disk gets no replica |
 | `DebeziumTransactionsTest`, repeated events | Stricter: the same rows, with the repeat read to its end. Another case keeps the stall at half a transaction |
 | `UpstreamChecksTest`, torn transactions | A second table no longer tears them, so 33 partitions give the same refusal. `SourceFamilyTest` has two tables |
+| `UpstreamChecksTest`, a change before the source | It now mends the rows before `accept_table`, as the manual asks. The old form had a source run with wrong rows, which was [a bug](bugs/accepted-table-is-never-compared.md). The stalls are the same, and a new case accepts a wrong table |
 | `CopyTest` | A year of two digits is now read, so the bad date has three. `OutsideValuesTest` checks the value and the warning |
 | `CorrectionsTest`, `FieldValuesTest` | They follow stricter sources: times are cut to microseconds, and one more stall is awaited. The assertions are the same |
 | `SinkTest`, `test_json_null_is_told_from_null` | They read the new mark of the document `null`, and would fail without it |
