@@ -11,4 +11,7 @@ Numbering on each shard was considered and not tried: the order would depend on 
 
 **Test.** `UnaskedOrderTest` compares the memory with that of keyed rows. `OneOffCopyNumbersTest` compares the places with a rank's.
 
-**Cost.** A sort of one hash for each row. Before a constant series or a `LATERAL` subquery, keyless rows are still held once more than in 5074c773.
+**Cost.** A sort of one hash for each row. Each keyless row still has a digest and a hash that it lacked in 5074c773.
+
+**Still open.** The script's 600,000 rows still get `54000`, while 560,000 are searched. Each row's digest adds 8 bytes to what the shards send, and that passes their allowance.
+A wrong guess was that the gateway's copy of the shards' rows was to blame. They are now numbered where they lie, which saves memory but did not mend the script. Running the series and its filter on the shards is untried.

@@ -174,11 +174,27 @@ public final class OneOff {
   }
 
   private void numberCopies(Rel.Rank rank, Consumer<Batch> out) {
-    Batch rows = contenders(rank, Batches.withSign(collect(rank.input()), 1));
-    Batch others = new OneOffCopyNumbers(rank, rows).number(out);
+    List<Batch> input = new ArrayList<>();
+    stream(
+        rank.input(),
+        some -> {
+          if (rank.input() instanceof Rel.Scan) {
+            // The shards' rows are held already, so only their hashes are new.
+            charges.holdRows(some.size(), 0);
+          } else {
+            charges.holdRows(some);
+          }
+          input.add(some);
+        });
+    List<Batch> rows = input;
+    if (input.stream().anyMatch(Batch::hasDeletes)) {
+      rows = List.of(Batches.withSign(Batches.net(input), 1));
+    }
+    rows.forEach(some -> chargeCopies(rank, some));
+    List<Batch> others = new OneOffCopyNumbers(rank, rows).number(out);
     if (!others.isEmpty()) {
       Rel held = new Rel.Scan(new RelationId(0), rank.input().types());
-      new OneOff((_, reader) -> reader.accept(others), charges)
+      new OneOff((_, reader) -> others.forEach(reader), charges)
           .partitioned((Rel.Rank) Rels.map(rank, _ -> held, expr -> expr), out);
     }
   }
@@ -236,11 +252,15 @@ public final class OneOff {
       // Rows in error sort first, but take no place.
       rows = sorting.startsWithError(best) ? all : best;
     }
-    // Each copy of a row gets a place of its own, so the work follows the weights.
+    chargeCopies(rank, rows);
+    return rows;
+  }
+
+  /** Each copy of a row gets a place of its own, so the work follows the weights. */
+  private void chargeCopies(Rel.Rank rank, Batch rows) {
     for (long weight : rows.weights()) {
       charges.holdRows(Math.max(0, Math.min(weight, rank.placeMax()) - 1), 0);
     }
-    return rows;
   }
 
   /** An aggregate under way. */
