@@ -6,9 +6,9 @@
 
 **Cause.** The logged time of versions never went back.
 
-**Fix.** When a majority says that it is over a minute ahead, and the clocks are not in doubt, a `Clock` record of a new kind sets it back. The operators already followed bounds that fall, so views change in one version, with no rebuild. A new view waits for that record.
-Suspending the views would have kept the time from falling, but left them useless for a year.
+**Open. The attempt, which was undone.** When a majority said that the time was over a minute ahead, a `Clock` record of a new kind set it back. The operators already follow bounds that fall, so the views recovered in one version, and the tester's script passed. Commit bf2a97b7 has it.
+But the manual promises that this time never falls, and `TimedViewsTest` checks that. The attempt broke both.
 
-**Test.** `WrongClocksTest.theTimeOfViewsReturnsOnceMostClocksAreNoLongerAhead`.
+**Left to try.** Suspend such views with the reason, so that no answer is wrong. Let the time start anew only once no view reads it.
 
-**Cost.** A majority of clocks that jumps back now takes the views with it, since nothing tells that from a correction. They return when the clocks do.
+**Test.** `fast_clocks_blind_views_for_good`, which is expected to fail.

@@ -41,4 +41,8 @@ def test(cluster):
 
 
 def test_control(cluster):
-    run(cluster, "CREATE VIEW v AS SELECT date_trunc('hour', at), count(*) FROM t GROUP BY 1", "CREATE INDEX i ON t (at)")
+    run(
+        cluster,
+        "CREATE VIEW v AS SELECT date_trunc('hour', at), count(*) FROM t GROUP BY 1",
+        "CREATE INDEX i ON t (at)",
+    )

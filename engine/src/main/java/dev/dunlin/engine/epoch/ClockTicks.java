@@ -10,7 +10,6 @@ import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.VersionClock;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Timestamps;
-import dev.dunlin.plan.Level;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time
- * follows the {@link AgreedTime}, so no minority can move it. It falls only when a majority says
- * that it is far in the future.
+ * follows the {@link AgreedTime}, so no minority can move it.
  *
  * <p>The clock stands still while no view reads it. So the first definition that does is held back
  * until the clock is right again, and no version of a view has a time from long ago. A gateway
@@ -31,9 +29,6 @@ final class ClockTicks {
   record Held(ShardId shard, Bytes command) {}
 
   private static final long LAG_MICROS_MAX = 2 * Timestamps.SECOND;
-
-  /** A time that is no further ahead waits for the true time. */
-  private static final long LEAD_MICROS_MAX = 60 * Timestamps.SECOND;
 
   private final CatalogHistory catalogHistory;
   private final boolean ownsFirstShard;
@@ -76,9 +71,9 @@ final class ClockTicks {
     return all;
   }
 
-  /** Whether this node has another time to log, so that epochs should not idle. */
+  /** Whether this node has a later time to log, so that epochs should not idle. */
   boolean isDue() {
-    return (target() > loggedMicros() || isFarAhead())
+    return target() > loggedMicros()
         && (!held.isEmpty() || ((ownsFirstShard || knowsBetter()) && isWanted()));
   }
 
@@ -91,7 +86,7 @@ final class ClockTicks {
       return Optional.empty();
     }
     lastLoggedEpoch = epoch;
-    return Optional.of(new Command.Clock(target(), isFarAhead()).encode());
+    return Optional.of(new Command.Clock(target()).encode());
   }
 
   private long target() {
@@ -99,7 +94,7 @@ final class ClockTicks {
   }
 
   private boolean isRight() {
-    return !heard.isInDoubt() && !lags() && !isFarAhead();
+    return !heard.isInDoubt() && !lags();
   }
 
   /** The first shard's owner cannot count on from an agreement that was before its start. */
@@ -109,13 +104,6 @@ final class ClockTicks {
 
   private boolean lags() {
     return loggedMicros() < target() - LAG_MICROS_MAX;
-  }
-
-  private boolean isFarAhead() {
-    return !heard.isInDoubt()
-        && target() > 0
-        && loggedMicros() - LEAD_MICROS_MAX > heard.latestMicros()
-        && catalogHistory.epochCatalog().catalog().level().isAtLeast(Level.V8);
   }
 
   private long loggedMicros() {

@@ -52,7 +52,6 @@ public sealed interface Command {
   byte HORIZON = 81;
   byte RESTART_HORIZON = 82;
   byte HORIZON_BEHIND = 111;
-  byte CLOCK_CORRECTION = 112;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -402,17 +401,8 @@ public sealed interface Command {
    */
   record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements ControlRecord {}
 
-  /**
-   * Moves the time of versions, from the next epoch on.
-   *
-   * @param isCorrection whether wrong clocks had put it in the future. Otherwise an earlier time
-   *     does nothing
-   */
-  record Clock(long micros, boolean isCorrection) implements ControlRecord {
-    public Clock(long micros) {
-      this(micros, false);
-    }
-  }
+  /** Moves the time of versions forward, from the next epoch on. An earlier time does nothing. */
+  record Clock(long micros) implements ControlRecord {}
 
   /**
    * A table's rows from before a time expire in the next epoch, if that is set aside for expiry.

@@ -68,13 +68,13 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
   }
 
   VersionClock after(Command.Clock notice, long epoch) {
-    long next = Math.min(notice.micros(), TimeBounds.LATEST_MICROS);
-    return mayMoveIn(epoch) && (next > micros || notice.isCorrection()) ? set(next, epoch) : this;
+    return mayMoveIn(epoch) ? set(notice, epoch) : this;
   }
 
-  /** Takes the time of a notice that counts. */
-  VersionClock set(long nextMicros, long epoch) {
-    return new VersionClock(nextMicros, epoch, readers, spans);
+  /** Takes a notice that has counted before. */
+  VersionClock set(Command.Clock notice, long epoch) {
+    long next = Math.min(notice.micros(), TimeBounds.LATEST_MICROS);
+    return next > micros ? new VersionClock(next, epoch, readers, spans) : this;
   }
 
   /** A notice with the effect of all so far, which checkpoints keep in their place. */

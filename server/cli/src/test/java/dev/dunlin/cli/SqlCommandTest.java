@@ -50,7 +50,9 @@ class SqlCommandTest {
     sql("-c", "CREATE TABLE marked (id INT); INSERT INTO marked VALUES (1)").assertSuccess();
     piped("INSERT INTO marked VALUES (2);\nDELETE FROM marked\n").assertFailure("semicolon");
     piped("WITH a AS (SELECT 1) DELETE FROM marked").assertFailure("semicolon");
-    Stream.of("WITH a AS (SELECT 1) TABLE a", "(SELECT 1) UNION (SELECT 2)", "COPY marked TO STDOUT").forEach(read -> piped(read).assertSuccess());
+    Stream.of(
+            "WITH a AS (SELECT 1) TABLE a", "(SELECT 1) UNION (SELECT 2)", "COPY marked TO STDOUT")
+        .forEach(read -> piped(read).assertSuccess());
     piped("COPY marked FROM STDIN;\n3\n").assertFailure("\\.");
     piped("COPY marked FROM STDIN;\n4\n\\.").assertSuccess();
     assertThat(piped("SELECT sum(id) * 111 FROM marked").assertSuccess()).contains("777");

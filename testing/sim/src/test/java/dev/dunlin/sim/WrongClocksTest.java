@@ -91,38 +91,6 @@ class WrongClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theTimeOfViewsReturnsOnceMostClocksAreNoLongerAhead(boolean isMadeAgain) {
-    Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
-    List<Machine> machines = console.cluster.machines();
-    Database database = machines.getFirst().process().orElseThrow().database();
-    String create =
-        "CREATE MATERIALIZED VIEW IF NOT EXISTS recent AS SELECT k FROM t WHERE at > now() - INTERVAL '1 hour'";
-    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
-    console.define(database, create);
-    console.write(database, 1, "INSERT INTO t VALUES (1, '" + console.cluster.calendar() + "')");
-    machines.forEach(machine -> machine.setCalendarError(Duration.ofDays(365)));
-    console.scheduler.runFor(20 * SECOND);
-    assertThat(console.countRows(database, "TABLE recent")).isZero();
-    if (isMadeAgain) {
-      console.define(database, "DROP MATERIALIZED VIEW recent");
-    }
-
-    machines.subList(1, 3).forEach(machine -> machine.setCalendarError(Duration.ZERO));
-    console.scheduler.runFor(5 * SECOND);
-    console.define(database, create);
-    assertThat(console.countRows(database, "TABLE recent")).isOne();
-
-    machines.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
-    machines.forEach(console.cluster::start);
-    console.scheduler.runFor(20 * SECOND);
-    for (Machine machine : machines) {
-      assertThat(console.countRows(machine.process().orElseThrow().database(), "TABLE recent"))
-          .isOne();
-    }
-  }
-
-  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void oneNodeThatHasSeenTheClocksAgreeKeepsTheTimeOfViews(int survivor) {
     Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);

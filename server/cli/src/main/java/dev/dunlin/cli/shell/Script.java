@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Script {
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[\\p{L}_][\\p{L}\\d_]*)?\\$");
   private static final Pattern READ =
-      Pattern.compile("(?is)[(\\s]*+(select|table|values|show|explain|subscribe"
- + "|(with|copy(?=.*\\bto\\s++stdout\\b))(?!.*\\b(insert|update|delete)\\b))\\b.*");
+      Pattern.compile(
+          "(?is)[(\\s]*+(select|table|values|show|explain|subscribe"
+              + "|(with|copy(?=.*\\bto\\s++stdout\\b))(?!.*\\b(insert|update|delete)\\b))\\b.*");
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** A source of lines, each with its end if it has one. */
