@@ -16,3 +16,19 @@ python3 bench/tollgate/make_queries.py --seed 11093 > queries.sql
 | 75d34e89 | 80, 81, 95 | 11,803, 11,607, 11,712 |
 
 No cost shows. The runs are short and far below the highest rate, and use no connector, migration or transaction.
+
+## `hour-six`, with a kill and query changes
+
+```sh
+python3 bench/tollgate/make_queries.py --seed 14101 > queries.sql
+./dunlin bench --queries queries.sql --seed 14102 --scenario hour-six --rate 100000 --nodes 5 --cores-per-node 6 \
+  --cards 1000000 --retention 30s --for 45s --faults kill --repeats 1 --down-for 5s --change-every 5s
+```
+
+| commit | p99, ms | p99 at the kill, ms | CPU for an event in the last 10 s, µs | disk for a payment, B | the machine's wait for its host, CPU-seconds |
+|---|---|---|---|---|---|
+| 5074c773 | 2,688, 328, 582 | 1,777, 740, 1,101 | 125, 109, 114 | 1,109, 1,232, 1,120 | 411, 9, 166 |
+| 115af03f | 828, 1,367, 1,144 | 1,392, 2,064, 1,847 | 120, 144, 137 | 1,152, 1,186, 1,135 | 196, 188, 99 |
+
+The release's first run was not sustained. By the medians, the p99 has doubled, and an event takes a fifth more CPU at the end. The CPU time of whole runs rose by 3%.
+The host was busy, and unevenly so, and the ranges overlap. So a cost at a failover and under expiry is likely, but not proven. Its cause has not been looked for.

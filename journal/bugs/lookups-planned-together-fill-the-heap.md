@@ -6,8 +6,8 @@
 
 **Cause.** Planning had just moved to the background. Its meter gave way to other plans while each held 20 MB of combinations.
 
-**Fix.** The meter is asked before a scan's keys are listed, and not meanwhile.
+**Fix.** The meter is not asked while over 1,024 combinations are held. The first try asked it only once for each scan, and failed the simulator's `IndexReadsTest`, which counts those questions.
 
-**Test.** `PinsTest.theMeterIsAskedOnlyBeforeAnyKeyIsHeld`.
+**Test.** `PinsTest.theMeterIsNotAskedWhileManyKeysAreHeld`.
 
 **Cost.** A cancel waits for one scan's keys.

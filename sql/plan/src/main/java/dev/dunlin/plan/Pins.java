@@ -32,6 +32,8 @@ public final class Pins {
   /** Above this many, the keys of several lists together are left to a query. */
   private static final int COMBINATIONS_MAX = 100_000;
 
+  private static final int FEW_WAYS_MAX = 1024;
+
   /** One way to be true, which says nothing of any column. */
   private static final List<Map<Integer, Object>> ANY = List.of(Map.of());
 
@@ -41,8 +43,7 @@ public final class Pins {
    * Rows of these types that hold those keys, each once, if the condition pins all these columns.
    */
   public static Optional<Batch> of(Expr condition, List<Integer> columns, List<Type> types) {
-    Meter.current().check();
-    List<Map<Integer, Object>> ways = ways(condition, columns);
+    List<Map<Integer, Object>> ways = ways(condition, columns, true);
     if (!ways.stream().allMatch(way -> way.size() == columns.size())) {
       return Optional.empty();
     }
@@ -74,8 +75,15 @@ public final class Pins {
     };
   }
 
-  /** The ways in which a condition may be true, each as the cells that key columns then have. */
-  private static List<Map<Integer, Object>> ways(Expr condition, List<Integer> key) {
+  /**
+   * The ways in which a condition may be true, each as the cells that key columns then have. The
+   * meter may give way to other plans, so it is asked only while few ways are held.
+   */
+  private static List<Map<Integer, Object>> ways(
+      Expr condition, List<Integer> key, boolean holdsFew) {
+    if (holdsFew) {
+      Meter.current().check();
+    }
     if (condition instanceof Expr.Literal) {
       return condition.equals(Ops.TRUE) ? ANY : List.of();
     }
@@ -86,8 +94,8 @@ public final class Pins {
       return ANY;
     }
     return switch (function) {
-      case Ops.OR -> either(arguments, key);
-      case Ops.AND -> all(arguments, key);
+      case Ops.OR -> either(arguments, key, holdsFew);
+      case Ops.AND -> all(arguments, key, holdsFew);
       case Ops.EQUAL ->
           oneOf(
               arguments.getFirst() instanceof Expr.Literal ? arguments.reversed() : arguments, key);
@@ -97,10 +105,12 @@ public final class Pins {
     };
   }
 
-  private static List<Map<Integer, Object>> either(List<Expr> conditions, List<Integer> key) {
+  private static List<Map<Integer, Object>> either(
+      List<Expr> conditions, List<Integer> key, boolean holdsFew) {
     List<Map<Integer, Object>> ways = new ArrayList<>();
     for (Expr condition : conditions) {
-      List<Map<Integer, Object>> more = ways(condition, key);
+      List<Map<Integer, Object>> more =
+          ways(condition, key, holdsFew && ways.size() <= FEW_WAYS_MAX);
       ways.addAll(more);
       if (more.equals(ANY) || ways.size() > 2 * COMBINATIONS_MAX) {
         return ANY;
@@ -127,11 +137,13 @@ public final class Pins {
   }
 
   /** The ways so far are copied only for a condition that says something of a further column. */
-  private static List<Map<Integer, Object>> all(List<Expr> conditions, List<Integer> key) {
+  private static List<Map<Integer, Object>> all(
+      List<Expr> conditions, List<Integer> key, boolean holdsFew) {
     List<Map<Integer, Object>> ways = ANY;
     Set<Integer> pinned = new HashSet<>();
     for (Expr condition : conditions) {
-      List<Map<Integer, Object>> more = ways(condition, key);
+      List<Map<Integer, Object>> more =
+          ways(condition, key, holdsFew && ways.size() <= FEW_WAYS_MAX);
       if (more.isEmpty()) {
         return more;
       }

@@ -46,7 +46,7 @@ class PinsTest {
 
   /** A check may give way to other plans, which would then all hold their combinations at once. */
   @Test
-  void theMeterIsAskedOnlyBeforeAnyKeyIsHeld() {
+  void theMeterIsNotAskedWhileManyKeysAreHeld() {
     int[] checks = {0};
     Meter counting =
         new Meter() {
@@ -55,9 +55,15 @@ class PinsTest {
             checks[0]++;
           }
         };
-    List<Type> types = List.of(Type.BOOLEAN, Type.BOOLEAN);
-    assertThat(counting.during(() -> Pins.of(Ops.and(Ops.identity(types)), List.of(0, 1), types)))
+    List<Expr> listed = new ArrayList<>(List.of(new Expr.Input(0, Type.BIGINT)));
+    LongStream.range(0, 5000).forEach(n -> listed.add(new Expr.Literal(Type.BIGINT, n)));
+    Expr condition =
+        Ops.and(
+            List.of(new Expr.Call(Ops.IN, listed, Type.BOOLEAN), new Expr.Input(1, Type.BOOLEAN)));
+    assertThat(
+            counting.during(
+                () -> Pins.of(condition, List.of(0), List.of(Type.BIGINT, Type.BOOLEAN))))
         .isPresent();
-    assertThat(checks).containsExactly(1);
+    assertThat(checks).as("for the AND and the list, and not for what follows").containsExactly(2);
   }
 }
