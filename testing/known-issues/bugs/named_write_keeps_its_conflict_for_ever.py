@@ -3,6 +3,7 @@
 import random
 import time
 
+import pytest
 import rig
 
 CHANGE = """BEGIN; ALTER TABLE pay ADD fresh BIGINT; UPDATE pay SET fresh = x;
@@ -28,6 +29,7 @@ def run(cluster, is_named):
     rig.expect(all("" in tries for tries in errors), f"on an idle cluster, three more tries of each gave {errors}")
 
 
+@pytest.mark.race
 def test(cluster):
     run(cluster, True)
 

@@ -93,7 +93,11 @@ final class ReleasedFormatTest {
         IntStream.range(0, 3)
             .mapToObj(node -> from.database(node).backups().hold(id, checkpoint.epoch()).join())
             .toList();
-    if (!held.stream().flatMap(List::stream).map(Backups.HeldShard::id).toList().containsAll(checkpoint.shards())) {
+    if (!held.stream()
+        .flatMap(List::stream)
+        .map(Backups.HeldShard::id)
+        .toList()
+        .containsAll(checkpoint.shards())) {
       // As the backup command does, if a checkpoint has gone before it could be held.
       restore(from, to);
       return;
