@@ -20,6 +20,7 @@ import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Numbering;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -441,9 +442,16 @@ final class PendingWrite {
   }
 
   void rejected(SqlException error) {
-    if (rejection == null || DOUBTS.indexOf(error.state()) >= DOUBTS.indexOf(rejection.state())) {
+    if (rejection == null || rank(error) >= rank(rejection)) {
       rejection = error;
     }
+  }
+
+  /**
+   * Every repeat of an overtaken write must hear of that, since it then goes on by another name.
+   */
+  private static int rank(SqlException error) {
+    return StaleWrites.isConflict(error) ? 1 : 2 * (DOUBTS.indexOf(error.state()) + 1);
   }
 
   /** What to log for a shard write, once the write has failed its trial. */

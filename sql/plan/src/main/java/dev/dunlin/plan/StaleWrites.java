@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 public final class StaleWrites {
   private static final String FENCE = "fence";
   private static final String CONFLICT =
-      " or one of its columns has been dropped or replaced since the write was made. If that has an idempotency key, send it again under a new one.";
+      " or one of its columns has been dropped or replaced since the write was made.";
 
   private StaleWrites() {}
 

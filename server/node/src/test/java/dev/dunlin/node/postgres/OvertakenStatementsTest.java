@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +39,9 @@ class OvertakenStatementsTest {
 
   private static final String SWAP =
       "CREATE TABLE u AS SELECT 9 AS id, 9 AS n; DROP TABLE t; ALTER TABLE u RENAME TO t";
+
+  private static final String NEW_TYPE =
+      "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n";
 
   private Connection db;
   private Connection other;
@@ -103,6 +107,27 @@ class OvertakenStatementsTest {
       run(writer, "UPDATE t SET n = n + 1 WHERE id = 1");
     }
     assertThat(rows(db, "SELECT n FROM t")).containsExactly("251");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t (id, n) VALUES (2, 1)",
+        "INSERT INTO t (id, n) VALUES (2, 1), (3, 0), (4, 0)",
+        "INSERT INTO t (id, n) SELECT max(id) + 1, 1 FROM t",
+        "UPDATE t SET n = n + 1 WHERE id = 1"
+      })
+  void aNamedWriteThatSuchACopyHasRefusedIsSavedOnceUnderItsName(String write) throws Exception {
+    String named = "SET write_id = '%s:1'; %s".formatted(UUID.randomUUID(), write);
+    for (int refusals = 0; refusals < 2; refusals++) {
+      try (Connection writer = connectTo(changingAtAWrite(NEW_TYPE))) {
+        assertThat(SqlCluster.stateOf(writer, named)).isEqualTo("40001");
+      }
+    }
+    for (Connection writer : List.of(db, other)) {
+      run(writer, named);
+      assertThat(rows(db, "SELECT sum(n) FROM t")).containsExactly("251");
+    }
   }
 
   @ParameterizedTest

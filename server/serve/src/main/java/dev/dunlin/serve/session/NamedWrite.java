@@ -17,6 +17,7 @@ import dev.dunlin.engine.gateway.CheckedWrites;
 import dev.dunlin.engine.shard.KnownRows;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.copy.RowLoader;
 import java.nio.ByteBuffer;
@@ -121,6 +122,9 @@ final class NamedWrite {
   private final Bytes request;
   private final Relation.Table table;
 
+  /** Whether it has found that an earlier try has registered its name. */
+  private boolean isRepeat;
+
   NamedWrite(Writes writes, WriteId id, Fingerprint request, Relation.Table table) {
     this.writes = writes;
     this.id = id;
@@ -142,14 +146,61 @@ final class NamedWrite {
     return sent.copy().add(Integer.toString(target.number())).finish();
   }
 
+  /**
+   * Shards remember for good that a migration has overtaken a write, and its client is told to run
+   * it again. So a repeat that gets this refusal goes on under a name that follows from the refused
+   * one. Every repeat takes the same way, and nothing is ever saved under a name that it passes.
+   */
+  <T> T pastConflicts(Function<NamedWrite, T> attempt) {
+    try {
+      return attempt.apply(this);
+    } catch (SqlException error) {
+      if (!StaleWrites.isConflict(error)) {
+        throw error;
+      }
+      // A first try may be slower than its repeat.
+      if (!isRepeat && successor().registration().isEmpty()) {
+        throw error;
+      }
+      return successor().pastConflicts(attempt);
+    }
+  }
+
+  private NamedWrite successor() {
+    WriteId next = new WriteId("after a conflict of " + id.producer(), id.sequence());
+    return new NamedWrite(writes, next, sent, table);
+  }
+
+  private Optional<Database.Receipt> registration() {
+    long token = ThreadLocalRandom.current().nextLong();
+    return Waiter.outcome(session.database().claim(session.principal().scoped(id), token));
+  }
+
   /** Saves a statement's rows. {@code searched} is present if they come from a query. */
   Database.Saved save(
       Mutation mutation,
       Writes.Returned returning,
       Optional<Database.Stretch> searched,
       Function<Database.Write, CompletableFuture<Database.Saved>> send) {
+    Function<NamedWrite, Database.Saved> attempt =
+        write -> write.saveUnderOwnName(mutation, returning, searched, send);
+    // No shard remembers the conflict of a search, which starts over under the same name.
+    return searched.isPresent() && !isInsert(mutation)
+        ? attempt.apply(this)
+        : pastConflicts(attempt);
+  }
+
+  private static boolean isInsert(Mutation mutation) {
+    return mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
+  }
+
+  private Database.Saved saveUnderOwnName(
+      Mutation mutation,
+      Writes.Returned returning,
+      Optional<Database.Stretch> searched,
+      Function<Database.Write, CompletableFuture<Database.Saved>> send) {
     Mutation filled = mutation;
-    boolean isInsert = mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
+    boolean isInsert = isInsert(mutation);
     Try first;
     if (searched.isPresent() && !isInsert) {
       first = register(new Try(request, 0, List.of()));
@@ -227,10 +278,7 @@ final class NamedWrite {
       if (!FailedRepeat.isFinal(error)) {
         throw error;
       }
-      long token = ThreadLocalRandom.current().nextLong();
-      Database.Receipt first =
-          Waiter.outcome(session.database().claim(session.principal().scoped(id), token))
-              .orElseThrow(() -> error);
+      Database.Receipt first = registration().orElseThrow(() -> error);
       if (first.version() > 0) {
         // As if it had registered. EarlierTry then compares it with that transaction.
         throw usedForAnother(id);
@@ -259,7 +307,16 @@ final class NamedWrite {
    * try has not saved, it never will.
    */
   Database.Saved recallInPlaceOf(SqlException error, Bytes description) {
-    return recallInPlaceOf(error, Try.decode(description));
+    try {
+      return recallInPlaceOf(error, Try.decode(description));
+    } catch (SqlException refusal) {
+      if (!StaleWrites.isConflict(refusal)) {
+        throw refusal;
+      }
+      NamedWrite next = successor();
+      return next.recallInPlaceOf(
+          error, next.registration().orElseThrow(() -> error).description());
+    }
   }
 
   private Database.Saved recallInPlaceOf(SqlException error, Try first) {
@@ -403,7 +460,7 @@ final class NamedWrite {
     // Format 4 may have used the name of the rest, which is then refused. If format 5 has made the
     // first try, the pieces under that name are this very write's.
     if (!refused.isEmpty() && first.secret().isPresent()) {
-      claim(session, nameOfRest(id, first.refusals()), request);
+      claim(session, nameOfRest(first.refusals()), request);
     }
     long[] kept = Arrays.stream(lines).filter(line -> !refused.contains(line)).toArray();
     return new RowLoader.Loaded(
@@ -411,7 +468,7 @@ final class NamedWrite {
   }
 
   /** Formats 4 and 5 logged the good rows under this name, and a repeat must find them. */
-  static WriteId nameOfRest(WriteId id, List<RowLoader.Refusal> refusals) {
+  WriteId nameOfRest(List<RowLoader.Refusal> refusals) {
     if (refusals.isEmpty()) {
       return id;
     }
@@ -424,12 +481,10 @@ final class NamedWrite {
     Bytes description = register(session, id, own);
     checkIsDescribedBy(description);
     Try first = Try.decode(description);
+    isRepeat = !first.secret().equals(own.secret());
     session
         .versions()
-        .noteRegistration(
-            first.secret().equals(own.secret())
-                ? Versions.Registration.FIRST
-                : Versions.Registration.REPEAT);
+        .noteRegistration(isRepeat ? Versions.Registration.REPEAT : Versions.Registration.FIRST);
     return first;
   }
 

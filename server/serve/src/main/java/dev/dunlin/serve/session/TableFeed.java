@@ -16,7 +16,6 @@ import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -69,23 +68,25 @@ public final class TableFeed {
       confirmColumns();
     }
     Writes writes = new Writes(session, new Reads(session));
-    RowLoader.Loaded numbered;
     if (given.isPresent()) {
-      numbered =
-          new NamedWrite(writes, given.get(), request, table)
-              .asAtFirst(loaded, taken -> loader.checkNumbered(loaded, taken, memory));
-    } else {
-      NewIdentities taken = NewIdentities.take(loaded.mutation(), table, session);
-      RowLoader.Loaded good = loader.checkNumbered(loaded, taken, memory);
-      numbered =
-          new RowLoader.Loaded(taken.fill(good.mutation(), table), good.lines(), good.refusals());
+      return new NamedWrite(writes, given.get(), request, table)
+          .pastConflicts(write -> {
+            RowLoader.Loaded first =
+                write.asAtFirst(loaded, taken -> loader.checkNumbered(loaded, taken, memory));
+            return save(writes, Optional.of(write.nameOfRest(first.refusals())), first);
+          });
     }
-    List<RowLoader.Refusal> refusals = numbered.refusals();
+    NewIdentities taken = NewIdentities.take(loaded.mutation(), table, session);
+    RowLoader.Loaded good = loader.checkNumbered(loaded, taken, memory);
+    return save(
+        writes,
+        Optional.empty(),
+        new RowLoader.Loaded(taken.fill(good.mutation(), table), good.lines(), good.refusals()));
+  }
+
+  private Outcome save(Writes writes, Optional<WriteId> name, RowLoader.Loaded numbered) {
     try {
-      return new Outcome(
-          numbered,
-          writes.saveRows(
-              given.map(id -> NamedWrite.nameOfRest(id, refusals)), table, numbered.mutation()));
+      return new Outcome(numbered, writes.saveRows(name, table, numbered.mutation()));
     } catch (SqlException error) {
       throw session.principal().told(error, table, numbered.mutation());
     }
