@@ -72,7 +72,7 @@ final class Charges {
     }
   }
 
-  private void hold(long more) {
+  void hold(long more) {
     bytes += more;
     Meter.current().charge(more);
   }

@@ -235,6 +235,7 @@ public final class OneOff {
           state.add(some);
           meter.run();
         });
+    state.reportGrowthTo(ofState::hold);
     state.flush(narrow);
     ofState.release();
   }

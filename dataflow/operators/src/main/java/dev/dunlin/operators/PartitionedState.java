@@ -10,6 +10,7 @@ import dev.dunlin.store.RowIndex;
 import dev.dunlin.store.SortedRows;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Partitions of a rank or of window functions in memory, each as a sorted set of its input rows.
@@ -34,6 +35,9 @@ public interface PartitionedState {
 
   /** Ends the epoch, and gives the changes: the input's columns and then the step's own. */
   void flush(Consumer<Batch> out);
+
+  /** From now on, tells a listener of the bytes that a flush is about to add to the state. */
+  default void reportGrowthTo(LongConsumer listener) {}
 
   /** Adds or takes away rows whose results nobody wants. */
   void load(Batch changes);

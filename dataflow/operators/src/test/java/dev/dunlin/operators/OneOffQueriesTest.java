@@ -23,9 +23,11 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -174,6 +176,23 @@ class OneOffQueriesTest {
     OneOff.Source source = Plans.source(thousandRows());
     new MeterHost(new StatementMemory(600_000)) {}.during(
         () -> assertFails(() -> runMetered(ranked, source, false), SqlState.LIMIT_EXCEEDED));
+  }
+
+  /** The first row's frames already need every tally. */
+  @Test
+  void theTalliesOfFramesCountBeforeARowIsGiven() {
+    List<WindowCall> calls =
+        IntStream.range(0, 200)
+            .mapToObj(back -> new Frame(new Frame.Rows(-back), Frame.UNBOUNDED))
+            .map(frame -> new WindowCall(WindowCall.Kind.COUNT, Ops.TRUE, frame, Type.BIGINT))
+            .toList();
+    List<SortKey> order = List.of(new SortKey(column(BIG, 0), false, false));
+    Rel none = new Rel.Filter(new Rel.Window(BIG, List.of(), order, calls), Ops.FALSE);
+    OneOff.Source source = Plans.source(thousandRows());
+    new MeterHost(new StatementMemory(600_000)) {}.during(() -> {
+      runMetered(new Rel.Window(BIG, List.of(), order, calls.subList(0, 5)), source, false);
+      assertFails(() -> runMetered(none, source, false), SqlState.LIMIT_EXCEEDED);
+    });
   }
 
   private static void runMetered(Rel rel, OneOff.Source source, boolean isCanceled) {

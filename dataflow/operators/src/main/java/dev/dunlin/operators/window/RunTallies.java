@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * Adds up any run of positions for some calls, in time that follows the tree's depth. The tallies
@@ -33,6 +34,7 @@ final class RunTallies implements PartitionTrees.Observer {
   private final int keptOneIn;
   private final IntObjectHashMap<Tally[]> ofOld = new IntObjectHashMap<>();
   private final IntObjectHashMap<Tally[]> ofDrafts = new IntObjectHashMap<>();
+  private LongConsumer growth = _ -> {};
 
   /** Calls for places that are counted alike share the tally of the furthest. */
   private record Counting(Expr counts, boolean fromEnd) {}
@@ -107,6 +109,10 @@ final class RunTallies implements PartitionTrees.Observer {
     add(trees.higher(node), from - end, to - end, isNew, into);
   }
 
+  void reportGrowthTo(LongConsumer listener) {
+    growth = listener;
+  }
+
   long bytes() {
     return ofOld.size() * nodeBytes;
   }
@@ -145,6 +151,7 @@ final class RunTallies implements PartitionTrees.Observer {
     IntObjectHashMap<Tally[]> known = isNew && trees.isDraft(node) ? ofDrafts : ofOld;
     Tally[] whole = known.get(node);
     if (whole == null) {
+      growth.accept(nodeBytes);
       whole = empty();
       addParts(node, isNew, whole);
       known.put(node, whole);

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -90,6 +91,11 @@ public final class WindowState implements PartitionedState {
     trees.forEachTouched(root -> walk.giveChanges(root, hasSeenErrors));
     output.emit();
     trees.settle();
+  }
+
+  @Override
+  public void reportGrowthTo(LongConsumer listener) {
+    runs.forEach(tallies -> tallies.reportGrowthTo(listener));
   }
 
   @Override
