@@ -6,8 +6,10 @@ Found by an independent tester (a model) of the fixes to SQL and to values.
 
 **Cause.** Repeated subqueries share a symbol, which the grouping set blanked.
 
-**Fix.** Under grouping sets, a key that reads only uncorrelated scalar or `EXISTS` subqueries has a symbol of its own. Its output, `GROUPING` and a whole term of `ORDER BY` use that.
+**Fix.** Under grouping sets, a key that reads only uncorrelated subqueries has a symbol of its own. Its output, `GROUPING` and a whole term of `ORDER BY` use that.
 
-**Test.** Three lines of `scripts.sql`. A first form sorted such a key in descending order, for which PostgreSQL 15 put the NULL last. Dunlin does not follow that.
+The first fix missed `IN`, `ANY` and `ALL`. They count as uncorrelated if their left side is the same for all rows too.
+
+**Test.** Seven lines of `scripts.sql`. A first form sorted such a key in descending order, for which PostgreSQL 15 put the NULL last. Dunlin does not follow that.
 
 **Cost.** None.

@@ -50,6 +50,10 @@ SELECT y_of(id), rank() OVER (ORDER BY y_of(id)), max(y_of(id)) OVER w FROM a GR
 SELECT y_of(id), grouping(y_of(id)) FROM a GROUP BY ROLLUP (y_of(id)) ORDER BY 1, 2
 SELECT rank() OVER (ORDER BY (SELECT y FROM b WHERE id = a.x)) FROM a GROUP BY (SELECT y FROM b WHERE id = a.x) ORDER BY 1
 SELECT id, y_of(id), lag(y_of(id)) OVER (ORDER BY y_of(id), id) FROM a ORDER BY id
+SELECT 1 IN (SELECT id FROM b), NOT (1 IN (SELECT id FROM b)), 1 IN (SELECT id FROM b), count(*) FROM a GROUP BY ROLLUP (1) ORDER BY 1
+SELECT 0 < ALL (SELECT id FROM b), grouping(0 < ALL (SELECT id FROM b)) FROM a GROUP BY ROLLUP (1) HAVING 0 < ALL (SELECT id FROM b) ORDER BY 1
+SELECT (SELECT min(id) FROM a) NOT IN (SELECT id FROM b), ((SELECT min(id) FROM a) NOT IN (SELECT id FROM b))::int FROM a GROUP BY ROLLUP (1) ORDER BY 1
+SELECT id IN (SELECT x FROM b), count(*) FROM a GROUP BY ROLLUP (id IN (SELECT x FROM b)) ORDER BY 1, 2
 SELECT y_of(1), y_of(1) + 1 FROM a GROUP BY ROLLUP (1) ORDER BY 1
 SELECT id, unnest(ARRAY[x, 1]), count(*) FROM a GROUP BY id ORDER BY 1, 2
 -- Good uses of arrays, networks and patterns.

@@ -44,6 +44,18 @@ class SystemNamesTest {
   }
 
   @Test
+  void sizesAreWrittenAsInPostgres() throws SQLException {
+    try (Connection sql = CLUSTER.connect(0);
+        Connection postgres = PostgresServer.shared().connect()) {
+      for (String size :
+          "0 10239 10240 -10751 10752 10485247 10485248 9223372036854775807 12.5".split(" ", -1)) {
+        String query = "SELECT pg_size_pretty((%s)::numeric)".formatted(size);
+        assertThat(rows(sql, query)).isEqualTo(rows(postgres, query));
+      }
+    }
+  }
+
+  @Test
   void noViewOfAnySchemaPassesForOneOfTheCatalog() throws SQLException {
     try (Connection sql = CLUSTER.connect(0)) {
       run(sql, "CREATE SCHEMA risk; SET search_path = risk, public");

@@ -19,6 +19,8 @@ import dev.dunlin.sql.inspect.Sort;
 import dev.dunlin.sql.inspect.SystemCatalog.Routine;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +58,7 @@ record PgFunctions(PostgresCatalog of) {
       return Optional.of(strict(Sort.BOOLEAN, _ -> true));
     }
     // No shared object has a comment, and no node knows the size of a whole relation.
-    if (name.matches("shobj_description|pg_get_partkeydef|pg_tablespace_location|pg_size_pretty")) {
+    if (name.matches("shobj_description|pg_get_partkeydef|pg_tablespace_location")) {
       return Optional.of(strict(Sort.TEXT, _ -> null));
     }
     if (name.matches(
@@ -86,6 +88,7 @@ record PgFunctions(PostgresCatalog of) {
                               .comment(
                                   CatalogCells.number(cells.getFirst()),
                                   (int) CatalogCells.number(cells.getLast())));
+          case "pg_size_pretty" -> unary(Sort.TEXT, PgFunctions::prettySize);
           case "acldefault" -> strict(Sort.TEXT.array(), _ -> null);
           case "format" -> new Routine(Sort.TEXT, PgFunctions::format);
           case "parse_ident" ->
@@ -146,6 +149,22 @@ record PgFunctions(PostgresCatalog of) {
             PgType.elementOf((int) CatalogCells.number(oid))
                 .map(type -> Types.fullName(type.modified(modifier)) + "[]"))
         .orElse("-");
+  }
+
+  private static String prettySize(Object cell) {
+    var bytes = (BigDecimal) TextFormat.parse(Type.NUMERIC, CatalogCells.text(cell));
+    if (bytes.abs().compareTo(BigDecimal.valueOf(10 * 1024)) < 0) {
+      return bytes.toPlainString() + " bytes";
+    }
+    List<String> units = List.of("kB", "MB", "GB", "TB", "PB");
+    int unit = 0;
+    BigInteger halves = bytes.abs().toBigInteger().shiftRight(9);
+    while (unit < units.size() - 1 && halves.compareTo(BigInteger.valueOf(20 * 1024 - 1)) >= 0) {
+      halves = halves.shiftRight(10);
+      unit++;
+    }
+    BigInteger rounded = halves.add(BigInteger.ONE).shiftRight(1);
+    return (bytes.signum() < 0 ? "-" : "") + rounded + " " + units.get(unit);
   }
 
   /** The catalog holds an expression as its text. For a dump, that of a default is checked. */

@@ -16,6 +16,7 @@ import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.grammar.SqlParser.ScalarTypeContext;
 import dev.dunlin.sql.query.Parameters;
+import dev.dunlin.sql.query.UserFunctions;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Limits;
 import dev.dunlin.sql.syntax.Names;
@@ -63,11 +64,12 @@ public final class Inspection {
    */
   public static boolean mayHelpWith(SqlException error) {
     return List.of(
-            SqlState.UNDEFINED_TABLE,
-            Errors.UNDEFINED_OBJECT,
-            SqlState.UNDEFINED_FUNCTION,
-            SqlState.NOT_SUPPORTED)
-        .contains(error.state());
+                SqlState.UNDEFINED_TABLE,
+                Errors.UNDEFINED_OBJECT,
+                SqlState.UNDEFINED_FUNCTION,
+                SqlState.NOT_SUPPORTED)
+            .contains(error.state())
+        && !UserFunctions.isOfRivals(error);
   }
 
   /** The query as one of the catalog, unless it has nothing to do with that. */

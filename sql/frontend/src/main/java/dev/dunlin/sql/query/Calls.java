@@ -192,6 +192,11 @@ public final class Calls {
   private Expr builtInOrUsers(OperandContext node, String name, List<Expr> arguments) {
     Binding binding = binder.binding;
     UserFunctions users = new UserFunctions(binding);
+    if (node instanceof CallContext call
+        && call.functionName().label() == null
+        && SystemNames.isCatalogFunction(name)) {
+      users.checkHasNoRival(name, arguments);
+    }
     boolean mayBeUsers =
         node instanceof CallContext call
             && (binding.plainViews().isInside()

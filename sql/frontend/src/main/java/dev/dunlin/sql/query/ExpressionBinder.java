@@ -103,6 +103,10 @@ public final class ExpressionBinder {
     }
   }
 
+  boolean isSameForAllRows(Expr value) {
+    return Symbols.isConstant(value) || (repeated != null && repeated.readsOnlyUncorrelated(value));
+  }
+
   /** A binder for a column's default, which may call for the time or a new UUID. */
   public static ExpressionBinder ofDefault(Binding binding) {
     ExpressionBinder binder = new ExpressionBinder(binding, Scope.EMPTY, "DEFAULT expressions");

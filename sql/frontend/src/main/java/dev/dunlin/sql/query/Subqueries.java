@@ -123,10 +123,15 @@ final class Subqueries {
             && !(row.getFirst().type().equals(Type.TIMESTAMP)
                 && Zoned.affects(Type.TIMESTAMP, value.getFirst().type()))
             && subquery.block.correlation().others().isEmpty();
-    return binder.once(
-        () -> RepeatedSubqueries.wordsOfTest(query),
+    Expr symbol =
         subquery.symbols.defer(
-            Type.BOOLEAN, extremesDecide ? subquery.new Extremes(any, comparison, test) : any));
+            Type.BOOLEAN, extremesDecide ? subquery.new Extremes(any, comparison, test) : any);
+    if (subquery.block.correlation().conditions().isEmpty()
+        && row.stream().allMatch(inner::covers)
+        && value.stream().allMatch(binder::isSameForAllRows)) {
+      binder.noteUncorrelated(symbol);
+    }
+    return binder.once(() -> RepeatedSubqueries.wordsOfTest(query), symbol);
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {

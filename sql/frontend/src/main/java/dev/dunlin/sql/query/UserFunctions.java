@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 /** Binds a call of a {@link SqlFunction}, by binding its body in place of the call. */
 public record UserFunctions(Binding binding) {
   private static final String INVALID_DEFINITION = "42P13";
+  private static final String RIVALRY = "a call that fits both a user's and a built-in function ";
 
   /** Empty unless there is a function of that name which takes these arguments. */
   Optional<Expr> call(String name, List<Expr> arguments) {
@@ -64,10 +65,14 @@ public record UserFunctions(Binding binding) {
                     && !Functions.takesExactly(name, Ops.types(arguments))
                     && !Functions.takesExactly(name, Field.types(function.parameters())));
     if (rival.isPresent()) {
-      throw SqlException.notSupported(
-              "a call that fits both a user's and a built-in function " + name)
+      throw SqlException.notSupported(RIVALRY + name)
           .withDetail("Write pg_catalog or the function's schema before its name.");
     }
+  }
+
+  /** Whether an error is that of {@link #checkHasNoRival}. */
+  public static boolean isOfRivals(SqlException error) {
+    return String.valueOf(error.getMessage()).startsWith(RIVALRY);
   }
 
   private List<Expr> converted(SqlFunction function, List<Expr> arguments) {
