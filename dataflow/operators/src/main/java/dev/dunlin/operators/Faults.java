@@ -51,8 +51,7 @@ public final class Faults {
             .carrierFor(view)
             .rewrite(
                 prepared(
-                    view.withQuery(
-                        new WindowFinder(relations.andThen(Optional::of)).mark(view.query())),
+                    view.withQuery(new WindowFinder(relations.andThen(Optional::of)).mark(view)),
                     relations),
                 view.key(),
                 view.sortColumnCount());

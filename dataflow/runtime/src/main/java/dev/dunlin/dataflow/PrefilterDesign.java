@@ -14,6 +14,7 @@ import dev.dunlin.expr.function.FixedWindow;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.operators.Floors;
 import dev.dunlin.plan.AggregateCall;
+import dev.dunlin.plan.GroupWindow;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -203,7 +204,7 @@ final class PrefilterDesign {
     List<Limit> limits = limits(aggregate, floors);
     // A prefilter drops its old windows, and tells no member.
     boolean needsRetractions =
-        aggregate.planVersion() >= RowLifetimes.WRITTEN_WINDOWS_FROM
+        aggregate.planVersion() >= GroupWindow.SINCE_PLAN_VERSION
             && ((Step.Aggregate) aggregate.step()).windows().isEmpty();
     return windows.size() != 1 || limits.isEmpty() || needsRetractions
         ? Optional.empty()

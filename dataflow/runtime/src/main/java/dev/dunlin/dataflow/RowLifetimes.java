@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class RowLifetimes {
   static final RowLifetimes NONE = new RowLifetimes(Map.of(), Map.of());
 
-  /** The first plan version whose aggregates name the windows by which they may leave whole. */
-  static final int WRITTEN_WINDOWS_FROM = 8;
-
   private static final Times NO_TIMES = new Times(List.of(), null, Set.of());
 
   /**
@@ -177,13 +174,16 @@ final class RowLifetimes {
       case Step.Table table -> ofTable(table.scan().relation());
       case Step.Join join -> ofJoin(join, operator.lineage(), nodes);
       case Step.Aggregate aggregate ->
-          operator.planVersion() < WRITTEN_WINDOWS_FROM
+          operator.planVersion() < GroupWindow.SINCE_PLAN_VERSION
               ? ofGroups(input, this::isShortWindow, nodes)
-              : ofAggregate(aggregate, nodes);
+              : ofWholeWindows(input, aggregate.windows(), nodes)
+                  .orElseGet(() -> ofGroups(input, _ -> false, nodes));
       case Step.HavingPrefilter _ -> ofPrefilter(input, keyCount - 1, nodes);
       case Step.Materialize _ -> ofRows(columnsOf(input, nodes), _ -> true, input, nodes);
       case Step.Partitioned rows when !(rows.rel() instanceof Rel.Repeat) ->
-          ofRows(columnsOf(input, nodes), column -> column < keyCount, input, nodes);
+          ofWholeWindows(input, GroupWindow.of(rows.rel()), nodes)
+              .orElseGet(
+                  () -> ofRows(columnsOf(input, nodes), column -> column < keyCount, input, nodes));
       case Step.Partitioned _, Step.TimeIndex _, Step.TimeTest _ ->
           new Times(columnsOf(input, nodes), null, Set.of());
     };
@@ -236,11 +236,12 @@ final class RowLifetimes {
         .orElseGet(() -> new Times(columns, null, Set.of()));
   }
 
-  private Times ofAggregate(Step.Aggregate step, IntTrie<Node> nodes) {
-    List<FilterProject> input = step.input();
-    GroupWindow window = GroupWindow.leavingWhole(step.windows(), this::retentionOf).orElse(null);
+  /** Empty unless the groups or partitions leave whole by one of these windows. */
+  private Optional<Times> ofWholeWindows(
+      List<FilterProject> input, List<GroupWindow> windows, IntTrie<Node> nodes) {
+    GroupWindow window = GroupWindow.leavingWhole(windows, this::retentionOf).orElse(null);
     if (window == null) {
-      return ofGroups(input, _ -> false, nodes);
+      return Optional.empty();
     }
     // Where the time cannot be followed through the operators, it gets retractions, and drops them.
     List<Timed> key = new ArrayList<>(columnsOf(input, nodes));
@@ -256,8 +257,13 @@ final class RowLifetimes {
     key.add(by);
     key.sort(Comparator.comparingInt(Timed::column));
     boolean isCut = followed.filter(Timed::isCut).isPresent();
-    return dropping(
-        key, by, isCut ? Lifetime.Kind.FOLLOWS_INPUT : Lifetime.Kind.WHOLE_WINDOWS, input, nodes);
+    return Optional.of(
+        dropping(
+            key,
+            by,
+            isCut ? Lifetime.Kind.FOLLOWS_INPUT : Lifetime.Kind.WHOLE_WINDOWS,
+            input,
+            nodes));
   }
 
   private Optional<TableOptions.Retention> retentionOf(RelationId table) {

@@ -42,11 +42,12 @@ record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog c
   /** A transaction computes views from their queries. Those lack the same windows as the views. */
   Rel withoutLeftWindows(Rel rel) {
     Rel rows = Rels.map(rel, this::withoutLeftWindows, expr -> expr);
-    if (!(rows instanceof Rel.Aggregate groups)) {
+    List<GroupWindow> windows = GroupWindow.of(rows);
+    if (windows.isEmpty()) {
       return rows;
     }
     GroupWindow window =
-        GroupWindow.leavingWhole(groups.windows(), GroupWindow.Retentions.in(catalog)).orElse(null);
+        GroupWindow.leavingWhole(windows, GroupWindow.Retentions.in(catalog)).orElse(null);
     if (window == null) {
       return rows;
     }
@@ -58,8 +59,9 @@ record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog c
     if (floor == Long.MIN_VALUE) {
       return rows;
     }
-    Expr key = Ops.identity(groups.types()).get(window.key());
+    List<Expr> keys = rows instanceof Rel.Rank rank ? rank.partition() : Ops.identity(rows.types());
+    Expr key = keys.get(window.key());
     Expr stays = Functions.call(">", List.of(key, new Expr.Literal(key.type(), floor - 1)));
-    return new Rel.Filter(groups, Functions.call(Ops.OR, List.of(stays, Ops.isNull(key))));
+    return new Rel.Filter(rows, Functions.call(Ops.OR, List.of(stays, Ops.isNull(key))));
   }
 }

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * too, so that a rebuild finds all rows of their windows.
  */
 final class ViewWindows {
-  /** For each view, the windows of each of its aggregates. A view's id fixes its query. */
+  /** For each view, the windows of each of its groupings. A view's id fixes its query. */
   private Map<RelationId, List<List<GroupWindow>>> byView = Map.of();
 
   private CatalogVersion searched = CatalogVersion.EMPTY;
@@ -46,8 +46,7 @@ final class ViewWindows {
       if (relation instanceof Relation.View view) {
         known.put(
             view.id(),
-            Objects.requireNonNullElseGet(
-                byView.get(view.id()), () -> finder.windowsIn(view.query())));
+            Objects.requireNonNullElseGet(byView.get(view.id()), () -> finder.windowsIn(view)));
       }
     }
     byView = known;

@@ -11,15 +11,18 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A key of an aggregate that is a window of a table's time. If the table has a retention by that
- * time, and the window is short, its groups leave whole.
+ * A key of an aggregate or a set operation that is a window of a table's time. If the table has a
+ * retention by that time, and the window is short, its groups leave whole.
  *
- * @param key its place among the aggregate's keys
+ * @param key its place among the aggregate's keys, or in the rank's partition
  * @param column the place of the time in the table's {@linkplain RowIds#stored stored} rows
  * @param joinedTables the tables that its rows are joined to, in order. None may have a retention
  */
 public record GroupWindow(
     int key, RelationId table, int column, EventTime time, List<RelationId> joinedTables) {
+  /** The first plan version whose steps name the windows by which they may leave whole. */
+  public static final int SINCE_PLAN_VERSION = 8;
+
   /** A window is short if it is at most this part of the retention. */
   private static final int RETENTION_PART = 4;
 
@@ -34,6 +37,15 @@ public record GroupWindow(
               ? RowIds.stored(table).options().retention()
               : Optional.empty();
     }
+  }
+
+  /** Those that {@link WindowFinder} has given to one step. */
+  public static List<GroupWindow> of(Rel step) {
+    return switch (step) {
+      case Rel.Aggregate groups -> groups.windows();
+      case Rel.Rank rank -> rank.windows();
+      default -> List.of();
+    };
   }
 
   public static boolean isShort(EventTime window, long retentionMicros) {

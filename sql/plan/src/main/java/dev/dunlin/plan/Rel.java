@@ -225,9 +225,32 @@ public sealed interface Rel {
    * <p>A row whose first term in {@code order} is an error takes no place, and shows that error for
    * one unless {@code placeMax} is 0. The other rows of its partition show the largest such error
    * instead of their places.
+   *
+   * @param windows as those of an {@link Aggregate}, with the partition for the keys. Only the
+   *     ranks that number the equal rows of a set operation have any
    */
-  record Rank(Rel input, RankKind kind, List<Expr> partition, List<SortKey> order, long placeMax)
+  record Rank(
+      Rel input,
+      RankKind kind,
+      List<Expr> partition,
+      List<SortKey> order,
+      long placeMax,
+      List<GroupWindow> windows)
       implements Partitioned {
+    public Rank(
+        Rel input, RankKind kind, List<Expr> partition, List<SortKey> order, long placeMax) {
+      this(input, kind, partition, order, placeMax, List.of());
+    }
+
+    /** The same partitions, computed in another way. Each term of the partition keeps its place. */
+    public Rank with(Rel otherInput, List<Expr> otherPartition, List<SortKey> otherOrder) {
+      return new Rank(otherInput, kind, otherPartition, otherOrder, placeMax, windows);
+    }
+
+    public Rank withWindows(List<GroupWindow> others) {
+      return new Rank(input, kind, partition, order, placeMax, others);
+    }
+
     @Override
     public List<Expr> expressions() {
       return Lists.concat(partition, order.stream().map(SortKey::value).toList());

@@ -54,12 +54,10 @@ public final class Rels {
               each(aggregate.keys(), expr),
               each(aggregate.calls(), call -> call.map(expr)));
       case Rel.Rank rank ->
-          new Rel.Rank(
+          rank.with(
               input.apply(rank.input()),
-              rank.kind(),
               each(rank.partition(), expr),
-              each(rank.order(), key -> key.map(expr)),
-              rank.placeMax());
+              each(rank.order(), key -> key.map(expr)));
       case Rel.Window window ->
           new Rel.Window(
               input.apply(window.input()),
@@ -82,8 +80,7 @@ public final class Rels {
       Rel.Partitioned step, Rel rows, int offset, List<Integer> places) {
     List<Expr> partition = places.stream().map(Ops.identity(rows.types())::get).toList();
     return switch ((Rel.Partitioned) map(step, _ -> rows, expr -> expr.shifted(offset))) {
-      case Rel.Rank rank ->
-          new Rel.Rank(rows, rank.kind(), partition, rank.order(), rank.placeMax());
+      case Rel.Rank rank -> rank.with(rows, partition, rank.order());
       case Rel.Window window -> new Rel.Window(rows, partition, window.order(), window.calls());
       case Rel.Repeat repeat -> repeat;
       case Rel.Timed timed -> timed;

@@ -11,15 +11,18 @@ import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.function.EventTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,10 +34,14 @@ public final class WindowFinder {
   /**
    * What is known of a plan.
    *
-   * @param times its columns that follow from a table's time, also those that are not rounded
+   * @param times its columns that follow from a table's time, also those that are not rounded. A
+   *     column comes once for each way in which the parts of a set operation compute it
    * @param tables those that give it rows
    */
   private record Found(Rel marked, List<GroupWindow> times, Set<RelationId> tables) {}
+
+  /** Each set operation may double the ways of a column. One with more is no window. */
+  private static final int WAYS_MAX = 128;
 
   private final Function<RelationId, Optional<Relation>> relations;
   private final Map<RelationId, Found> views = new HashMap<>();
@@ -46,37 +53,43 @@ public final class WindowFinder {
     this.relations = relations;
   }
 
-  /** A view's query, in which each aggregate has its {@link Rel.Aggregate#windows}. */
+  /** A view's query, in which each step has its {@linkplain GroupWindow#of windows}. */
   public Rel mark(Rel query) {
-    return groupsByTime(query) ? find(query).marked() : query;
+    return stepsIn(query).anyMatch(WindowFinder::groupsByTime) ? find(query).marked() : query;
   }
 
-  /** The windows of each of a query's own aggregates that has some. */
-  public List<List<GroupWindow>> windowsIn(Rel query) {
-    return aggregatesIn(mark(query))
-        .map(Rel.Aggregate::windows)
-        .filter(some -> !some.isEmpty())
-        .toList();
+  /** The same by the rules of its plan version, so that a replay shares operators as at first. */
+  public Rel mark(Relation.View view) {
+    return view.planVersion() < GroupWindow.SINCE_PLAN_VERSION ? view.query() : mark(view.query());
+  }
+
+  /** The windows of each of a view's own steps that has some. */
+  public List<List<GroupWindow>> windowsIn(Relation.View view) {
+    return stepsIn(mark(view)).map(GroupWindow::of).filter(some -> !some.isEmpty()).toList();
   }
 
   /** The columns of a view that follow from a table's time, also those that are not rounded. */
   public List<GroupWindow> timesIn(Relation.View view) {
-    return scanned(new Rel.Scan(view.id(), view.types())).times();
+    return merged(scanned(new Rel.Scan(view.id(), view.types())).times());
   }
 
-  private static boolean groupsByTime(Rel query) {
-    return aggregatesIn(query)
-        .anyMatch(groups ->
-            groups.writtenKeys().stream()
-                .anyMatch(key -> TimeBounds.isTime(groups.keys().get(key).type())));
+  private static boolean groupsByTime(Rel step) {
+    return switch (step) {
+      case Rel.Aggregate groups ->
+          groups.writtenKeys().stream()
+              .anyMatch(key -> TimeBounds.isTime(groups.keys().get(key).type()));
+      case Rel.Join join ->
+          matchesCopies(join) && join.types().stream().anyMatch(TimeBounds::isTime);
+      default -> false;
+    };
   }
 
-  private static Stream<Rel.Aggregate> aggregatesIn(Rel query) {
+  private static Stream<Rel> stepsIn(Rel query) {
     List<Rel> steps = new ArrayList<>(List.of(query));
     for (int next = 0; next < steps.size(); next++) {
       steps.addAll(Rels.inputs(steps.get(next)));
     }
-    return steps.stream().filter(Rel.Aggregate.class::isInstance).map(Rel.Aggregate.class::cast);
+    return steps.stream();
   }
 
   private Found find(Rel rel) {
@@ -96,13 +109,19 @@ public final class WindowFinder {
       ranked.put(rel, inputs.getFirst());
     }
     List<GroupWindow> times = timesOf(rel, inputs);
+    if (marked instanceof Rel.Join join && matchesCopies(join)) {
+      return new Found(
+          Rels.map(join, side -> withWindows((Rel.Rank) side, times), expr -> expr), times, tables);
+    }
     if (!(marked instanceof Rel.Aggregate groups)) {
       return new Found(marked, times, tables);
     }
     // These are the outer query's values, for which a correlated subquery is computed.
     boolean repeatsOuterRows = groups.writtenKeys().isEmpty() && groups.calls().isEmpty();
     return new Found(
-        groups.withWindows(windowsOf(groups, times)), times, repeatsOuterRows ? Set.of() : tables);
+        groups.withWindows(windowsOf(groups.writtenKeys(), times)),
+        times,
+        repeatsOuterRows ? Set.of() : tables);
   }
 
   private Found scanned(Rel.Scan scan) {
@@ -176,22 +195,64 @@ public final class WindowFinder {
   }
 
   /** A group by the very time is no window, whatever its other keys are. */
-  private static List<GroupWindow> windowsOf(Rel.Aggregate groups, List<GroupWindow> times) {
+  private static List<GroupWindow> windowsOf(List<Integer> keys, List<GroupWindow> ways) {
+    List<GroupWindow> times = merged(ways);
     return times.stream()
-        .filter(each -> groups.writtenKeys().contains(each.key()))
+        .filter(each -> keys.contains(each.key()))
         .filter(each ->
             times.stream()
                 .noneMatch(other -> other.time().spanMicros() == 0 && haveOneSource(each, other)))
         .toList();
   }
 
+  /** The equal rows of one side are a group of the set operation that has these times. */
+  private static Rel.Rank withWindows(Rel.Rank side, List<GroupWindow> times) {
+    List<Expr> columns = Ops.identity(side.input().types());
+    return side.withWindows(
+        windowsOf(IntStream.range(0, columns.size()).boxed().toList(), times).stream()
+            .map(window -> window.at(side.partition().indexOf(columns.get(window.key()))))
+            .toList());
+  }
+
+  /** One time for each column and source. It covers all the ways in which that is computed. */
+  private static List<GroupWindow> merged(List<GroupWindow> times) {
+    List<GroupWindow> all = new ArrayList<>();
+    for (List<GroupWindow> ways : byColumn(times)) {
+      GroupWindow joined =
+          ways.stream().reduce((one, other) -> one.joinedTo(other.joinedTables())).orElseThrow();
+      EventTime.covering(ways.stream().map(GroupWindow::time).distinct().toList())
+          .ifPresent(time -> all.add(joined.at(joined.key(), time)));
+    }
+    return all;
+  }
+
+  private static Collection<List<GroupWindow>> byColumn(List<GroupWindow> times) {
+    return times.stream()
+        .collect(
+            Collectors.groupingBy(
+                each -> List.of(each.key(), each.table(), each.column()),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values();
+  }
+
   private static List<GroupWindow> through(List<Expr> columns, Found input) {
     List<GroupWindow> times = new ArrayList<>();
+    Collection<List<GroupWindow>> known = byColumn(input.times());
     for (int place = 0; place < columns.size(); place++) {
-      for (GroupWindow from : input.times()) {
-        Optional<EventTime> time = from.time().through(columns.get(place), from.key());
-        if (time.isPresent()) {
-          times.add(from.at(place, time.get().asColumn()));
+      for (List<GroupWindow> ways : known) {
+        int key = place;
+        List<GroupWindow> derived =
+            ways.stream()
+                .flatMap(from ->
+                    from
+                        .time()
+                        .through(columns.get(key), from.key())
+                        .map(time -> from.at(key, time.asColumn()))
+                        .stream())
+                .toList();
+        if (derived.size() == ways.size()) {
+          times.addAll(derived);
         }
       }
     }
@@ -218,18 +279,28 @@ public final class WindowFinder {
                 at -> join.keys().contains(new Rel.JoinKey(left.get(at), right.get(at), true)));
   }
 
-  /** With ALL, equal rows are numbered first. Such a number depends on no row of another time. */
-  private Found unnumbered(Rel side, Found found) {
-    return side instanceof Rel.Rank rank
-            && rank.order().isEmpty()
-            && Ops.identity(rank.input().types()).stream()
-                .filter(column -> TimeBounds.isTime(column.type()))
-                .allMatch(rank.partition()::contains)
-        ? requireNonNull(ranked.get(rank))
-        : found;
+  /** Whether it is an EXCEPT ALL or an INTERSECT ALL. */
+  private static boolean matchesCopies(Rel.Join join) {
+    return numbersCopies(join.left()) && numbersCopies(join.right()) && isSetOperation(join);
   }
 
-  /** A time that both sides compute alike is matched only by rows that leave together with it. */
+  /** With ALL, equal rows are numbered first. Such a number depends on no row of another time. */
+  private static boolean numbersCopies(Rel side) {
+    return side instanceof Rel.Rank rank
+        && rank.order().isEmpty()
+        && rank.placeMax() == Long.MAX_VALUE
+        && Ops.identity(rank.input().types()).stream()
+            .filter(column -> TimeBounds.isTime(column.type()))
+            .allMatch(rank.partition()::contains);
+  }
+
+  private Found unnumbered(Rel side, Found found) {
+    return numbersCopies(side) ? requireNonNull(ranked.get(side)) : found;
+  }
+
+  /**
+   * A time that both sides take from one table is matched only by rows that leave together with it.
+   */
   private static List<GroupWindow> matched(Rel.JoinKind kind, Found left, Found right) {
     Stream<GroupWindow> ofOneSide =
         Stream.concat(
@@ -239,22 +310,19 @@ public final class WindowFinder {
     return Stream.concat(common(List.of(left, right)).stream(), ofOneSide).distinct().toList();
   }
 
-  /** The columns that all inputs of a union compute from one table's time, and in one way. */
+  /** The columns that all inputs of a union compute from one table's time. */
   private static List<GroupWindow> common(List<Found> inputs) {
-    List<GroupWindow> times = inputs.getFirst().times();
-    for (Found input : inputs) {
-      times =
-          times.stream()
-              .flatMap(each ->
-                  input.times().stream()
-                      .filter(other ->
-                          other.key() == each.key()
-                              && haveOneSource(each, other)
-                              && other.time().equals(each.time()))
-                      .map(other -> each.joinedTo(other.joinedTables())))
-              .toList();
-    }
-    return times;
+    return byColumn(inputs.stream().flatMap(input -> input.times().stream()).distinct().toList())
+        .stream()
+        .filter(ways -> inputs.stream().allMatch(input -> has(input, ways.getFirst())))
+        .filter(ways -> ways.size() <= WAYS_MAX)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static boolean has(Found input, GroupWindow column) {
+    return input.times().stream()
+        .anyMatch(other -> other.key() == column.key() && haveOneSource(column, other));
   }
 
   private static boolean haveOneSource(GroupWindow one, GroupWindow other) {

@@ -8,6 +8,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.sim.model.Row;
 import dev.dunlin.sql.Statement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -123,6 +124,43 @@ class ShortWindowsTest {
     for (int view = 0; view < queries.size(); view++) {
       assertThat(rows("TABLE v" + view)).containsExactlyInAnyOrderElementsOf(whole);
     }
+  }
+
+  @Test
+  void theGroupsOfAnySetOperationLeaveWhole() {
+    pay(720, 900);
+    String days = "SELECT @day k, shop * 1.5::float FROM pay ";
+    String next = "SELECT @day + INTERVAL '1 day', shop * 1.5 FROM pay WHERE id % 3 = 0";
+    List<String> queries =
+        List.of(
+            days + "EXCEPT ALL " + days + "WHERE id % 3 = 0",
+            days + "EXCEPT ALL " + days + "GROUP BY 1, 2",
+            "SELECT @day, 1 FROM pay INTERSECT ALL SELECT @day, 1 FROM pay WHERE 6 / (shop + 1) = 3",
+            days + "EXCEPT ALL " + next,
+            "SELECT k, count(*) FROM (" + days + "UNION ALL " + next + ") p GROUP BY 1",
+            "SELECT at::date, count(*) FROM (SELECT at FROM pay UNION ALL SELECT at - INTERVAL '30 hours' FROM pay) p GROUP BY 1");
+    List<List<Row>> whole = new ArrayList<>();
+    for (String query : queries) {
+      define("CREATE MATERIALIZED VIEW v" + whole.size() + " (k) AS " + query);
+      whole.add(rows(byWindow("TABLE v" + whole.size())));
+    }
+    retain();
+
+    for (int view = 0; view < queries.size(); view++) {
+      String query = queries.get(view);
+      assertThat(rows(byWindow("TABLE v" + view)))
+          .as(query)
+          .isSubsetOf(whole.get(view))
+          .hasSizeLessThan(whole.get(view).size());
+      String within = query.replace("FROM pay", "FROM (SELECT * FROM pay WHERE id < 720) pay");
+      assertThat(rows("SELECT k FROM (%s) q (k) EXCEPT SELECT k FROM v%d".formatted(within, view)))
+          .as(query)
+          .isEmpty();
+    }
+  }
+
+  private static String byWindow(String query) {
+    return "SELECT k, count(*), sum(n) FROM (%s) q (k, n) GROUP BY 1".formatted(query);
   }
 
   @Test

@@ -353,7 +353,7 @@ public final class FaultCarrier {
     int place = rows.rel().types().size();
     Carried ranked =
         new Carried(
-            new Rel.Rank(rows.rel(), rank.kind(), rank.partition(), order, rank.placeMax()),
+            rank.with(rows.rel(), rank.partition(), order),
             width,
             with(new BitSet(), place),
             with(rows.fallible(), place),

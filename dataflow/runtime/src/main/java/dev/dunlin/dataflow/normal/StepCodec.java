@@ -23,6 +23,7 @@ public final class StepCodec {
   private static final byte TIME_INDEX = 17;
   private static final byte TIME_TEST = 18;
   private static final byte WINDOWED_AGGREGATE = 111;
+  private static final byte WINDOWED_RANK = 112;
 
   private StepCodec() {}
 
@@ -48,6 +49,11 @@ public final class StepCodec {
         if (!aggregate.windows().isEmpty()) {
           out.writeList(aggregate.windows(), GroupWindow::write);
         }
+      }
+      case Step.Partitioned(List<FilterProject> input, Rel.Rank rank)
+          when !rank.windows().isEmpty() -> {
+        RelCodec.write(rank, out.writeByte(WINDOWED_RANK).writeList(input, StepCodec::writeArm));
+        out.writeList(rank.windows(), GroupWindow::write);
       }
       case Step.Partitioned rows ->
           RelCodec.write(
@@ -94,6 +100,10 @@ public final class StepCodec {
       case PARTITIONED ->
           new Step.Partitioned(
               in.readList(StepCodec::readArm), (Rel.Partitioned) RelCodec.read(in));
+      case WINDOWED_RANK ->
+          new Step.Partitioned(
+              in.readList(StepCodec::readArm),
+              ((Rel.Rank) RelCodec.read(in)).withWindows(in.readList(GroupWindow::read)));
       case TIME_INDEX -> new Step.TimeIndex(in.readList(StepCodec::readArm));
       case TIME_TEST -> new Step.TimeTest(readArm(in), in.readList(ExprCodec::read), in.readLong());
       case KEEP -> new Step.Materialize(in.readList(StepCodec::readArm), in.readInt());

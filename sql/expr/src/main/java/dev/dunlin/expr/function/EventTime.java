@@ -52,6 +52,9 @@ public record EventTime(
   /** A retention counts a month in the same way. */
   private static final long MONTH_MICROS = 31 * Timestamps.DAY;
 
+  /** No retention is longer. */
+  private static final long CENTURY_MICROS = 100 * 366 * Timestamps.DAY;
+
   private static final Set<String> CONVERSIONS =
       Set.of(Ops.CAST, ZonedFunctions.CAST, "timezone", PlanFunctions.FIRST_READING);
 
@@ -59,6 +62,45 @@ public record EventTime(
   public static EventTime of(Type type) {
     Expr time = new Expr.Input(0, type);
     return new EventTime(time, time, 0, true, false, false);
+  }
+
+  /**
+   * A value that each row computes in one of several ways. Its window reaches from the first time
+   * that gives the value in any way to the last. Empty if they differ and none is a window.
+   */
+  public static Optional<EventTime> covering(List<EventTime> ways) {
+    if (ways.size() == 1) {
+      return Optional.of(ways.getFirst());
+    }
+    long longest = ways.stream().mapToLong(EventTime::windowMicros).max().orElseThrow();
+    Expr high = Functions.call(Ops.GREATEST, ways.stream().map(EventTime::highest).toList());
+    Expr low = Functions.call(Ops.LEAST, ways.stream().map(EventTime::lowest).toList());
+    // The length is only nominal, as that of a day is, so any one window can stand for all.
+    OptionalLong sample = valueAt(high, 0);
+    if (longest == 0 || sample.isEmpty() || nodeCount(low) > NODES_MAX) {
+      return Optional.empty();
+    }
+    long micros =
+        firstReaching(low, sample.getAsLong() + 1) - firstReaching(high, sample.getAsLong());
+    boolean mayRepeat = ways.stream().anyMatch(EventTime::mayRepeat);
+    // With the very length of a sliding window, it would be taken for that one alone.
+    return Optional.of(
+        new EventTime(high, low, Math.max(micros, longest + 1), false, mayRepeat, true));
+  }
+
+  /** The first time at which a bound has risen to a value, within a century of the time 0. */
+  private static long firstReaching(Expr bound, long value) {
+    long from = -CENTURY_MICROS;
+    long to = CENTURY_MICROS;
+    while (from < to) {
+      long middle = Math.floorDiv(from + to, 2);
+      if (valueAt(bound, middle).orElse(middle < 0 ? Long.MIN_VALUE : Long.MAX_VALUE) < value) {
+        from = middle + 1;
+      } else {
+        to = middle;
+      }
+    }
+    return from;
   }
 
   public static EventTime read(WireReader in) {
