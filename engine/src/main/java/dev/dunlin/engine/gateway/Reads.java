@@ -61,8 +61,11 @@ final class Reads {
   private static final long FEW_BYTES_MAX = 1 << 10;
   private static final long ANSWER_WAIT_MILLIS = 60_000;
 
+  /** Planning that takes this long may be why the shards no longer have the read's version. */
+  private static final long LONG_PLANNING_MILLIS = 1_000;
+
   /** A query as the shards get it. */
-  private record Routed(SplitQuery split, Optional<LongColumn> homes) {}
+  private record Routed(SplitQuery split, Optional<LongColumn> homes, boolean fitsAnyVersion) {}
 
   private final class Read {
     final Query query;
@@ -82,6 +85,14 @@ final class Reads {
 
     /** The choice of those, from when it begins until the read starts over. */
     @Nullable CompletableFuture<Optional<List<Relation.View>>> choice;
+
+    /** How many of its versions have gone while it was planned. */
+    int outlivedCount;
+
+    long askedAtMillis;
+
+    /** Its last plan, if that took long and fits any version. */
+    @Nullable SplitQuery plan;
 
     /** 0 until the cluster is live. */
     long versionWanted;
@@ -283,7 +294,9 @@ final class Reads {
       version = cluster.finishedFor(Rels.relations(read.query.rows()));
     }
     if (version >= read.versionWanted) {
-      if (read.paged.isEmpty() && !tryChooseIndexes(read, cluster.epochCatalog())) {
+      // Probes are planned anew for each version, so they could outlive every one.
+      boolean mayProbe = read.paged.isEmpty() && read.plan == null && read.outlivedCount < 2;
+      if (mayProbe && !tryChooseIndexes(read, cluster.epochCatalog())) {
         return false;
       }
       List<RelationId> indexes =
@@ -444,15 +457,28 @@ final class Reads {
     Optional<Catalog> catalog =
         Optional.of(requireNonNull(gatewayContext.readable()).rulesAfter(epoch).catalog());
     long version = names.numbering().versionOf(epoch);
+    boolean asksAllShards = read.outlivedCount > 0;
+    boolean mayBeKept = !read.planning.isBrief() && read.indexes.isEmpty();
     Function<Query, Routed> route =
         query -> {
           SplitQuery split = split(query, version, times, names::require);
-          return new Routed(split, Lookup.homes(split.fragments(), epochCatalog));
+          return new Routed(
+              split,
+              asksAllShards ? Optional.empty() : Lookup.homes(split.fragments(), epochCatalog),
+              mayBeKept && !VersionTimes.matterTo(query));
         };
+    read.askedAtMillis = gatewayContext.nowMillis();
+    CompletableFuture<Routed> planned =
+        read.plan == null
+            ? read.planning.run(() -> withLookups(read, times, epochCatalog).thenApply(route))
+            : CompletableFuture.completedFuture(new Routed(read.plan, Optional.empty(), true))
+                .whenCompleteAsync((_, _) -> {}, gatewayContext.eventLoop);
     var _ =
-        read.planning
-            .run(() -> withLookups(read, times, epochCatalog).thenApply(route))
+        planned
             .thenAccept(routed -> {
+              if (hasPlannedForLong(read) && routed.fitsAnyVersion()) {
+                read.plan = routed.split();
+              }
               // The term may have ended while another thread planned, or finished a probe.
               if (gatewayContext.readable() == null) {
                 asked.remove(read);
@@ -469,6 +495,11 @@ final class Reads {
               failed(read, errorOf(requireNonNull(failure.getCause())));
               return null;
             });
+  }
+
+  private boolean hasPlannedForLong(Read read) {
+    return !read.planning.isBrief()
+        && gatewayContext.nowMillis() - read.askedAtMillis >= LONG_PLANNING_MILLIS;
   }
 
   private static SqlException errorOf(Throwable failure) {
@@ -655,7 +686,12 @@ final class Reads {
                 || ViewStates.awaitsRebuild(read.query, gatewayContext.epochCatalog()));
     boolean mayLackIndex =
         error.state().equals(SqlState.UNDEFINED_TABLE) && !read.indexes.orElse(List.of()).isEmpty();
-    if (mayBeBack || mayLackIndex || error.state().equals(SqlState.VERSION_TOO_OLD)) {
+    boolean isTooOld = error.state().equals(SqlState.VERSION_TOO_OLD);
+    if (isTooOld && hasPlannedForLong(read) && ++read.outlivedCount <= 2) {
+      // Its next try has less to plan.
+      read.movedAtMillis = gatewayContext.nowMillis();
+    }
+    if (mayBeBack || mayLackIndex || isTooOld) {
       asked.remove(read);
       retry(read);
     } else {

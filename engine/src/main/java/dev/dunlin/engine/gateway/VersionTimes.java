@@ -1,5 +1,7 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.function.UnaryOperator;
+import dev.dunlin.plan.Query;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -19,6 +21,28 @@ import java.util.OptionalLong;
 record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog catalog) {
   static final VersionTimes NONE =
       new VersionTimes(0, VersionClock.NONE, Horizons.NONE, CatalogVersion.EMPTY);
+
+  /** Whether a query's plan depends on its version, or on that version's times. */
+  static boolean matterTo(Query query) {
+    boolean[] isFound = {hasWindows(query.rows())};
+    UnaryOperator<Expr> search =
+        expr ->
+            expr.mapLeaves(leaf -> {
+              isFound[0] |=
+                  leaf instanceof Expr.ReadVersion
+                      || leaf instanceof Expr.VersionTime
+                      || leaf instanceof Expr.TableHorizon;
+              return leaf;
+            });
+    var _ = Rels.mapExpressions(query.rows(), search);
+    var _ = query.order().stream().map(key -> key.map(search)).toList();
+    return isFound[0];
+  }
+
+  private static boolean hasWindows(Rel rel) {
+    return (rel instanceof Rel.Aggregate groups && !groups.windows().isEmpty())
+        || Rels.inputs(rel).stream().anyMatch(VersionTimes::hasWindows);
+  }
 
   /** The literal for a leaf that stands for one of them, or else that leaf. */
   Expr valueOf(Expr leaf) {

@@ -67,6 +67,42 @@ class IndexReadsTest {
   }
 
   @Test
+  void aReadWhosePlanningOutlivesItsVersionIsAnswered() {
+    console.define(database, "CREATE TABLE t (a INT, b INT, PRIMARY KEY (a, b))");
+    console.define(database, "CREATE TABLE other (n INT)");
+    console.await(console.startWrite(database, 1, "INSERT INTO t VALUES (5, 6), (5, 600)"));
+    String list =
+        LongStream.range(0, 90).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    CompletableFuture<Database.Answer> read =
+        console.startRead(
+            database, "SELECT a FROM t WHERE a IN (%s) AND b IN (%s)".formatted(list, list), 0);
+    List<Runnable> held = new ArrayList<>();
+    MeterHost slowAtPlanning =
+        new MeterHost(MeterHost.current().statementMemory()) {
+          @Override
+          public void runInBackground(long turnsHad, Runnable task) {
+            if (StackWalker.getInstance()
+                .walk(calls -> calls.anyMatch(call -> call.getClassName().endsWith("PlanningThread")))) {
+              held.add(task);
+            } else {
+              task.run();
+            }
+          }
+        };
+    slowAtPlanning.during(() -> {
+      // Each step of planning takes 8 s.
+      for (int second = 2; second < 80 && !read.isDone(); second++) {
+        console.await(console.startWrite(database, second, "INSERT INTO other VALUES (1)"));
+        console.scheduler.runFor(1_000_000);
+        if (second % 8 == 1 && !held.isEmpty()) {
+          held.removeFirst().run();
+        }
+      }
+    });
+    assertThat(read).isCompletedWithValueMatching(answer -> answer.rows().size() == 1);
+  }
+
+  @Test
   void shardsListTheKeysOfOnlySomeOfManyCostlyScans() {
     console.define(database, "CREATE TABLE t (a INT, b INT, PRIMARY KEY (a, b))");
     console.await(console.startWrite(database, 1, "INSERT INTO t VALUES (5, 6), (5, 600)"));
