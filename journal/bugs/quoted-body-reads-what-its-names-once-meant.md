@@ -10,7 +10,7 @@
 Rights, drops and migrations follow a stored text's recorded inputs, so under one the body cannot read anything else. There `QuotedBody` refuses the read if a name has changed its meaning. Under a materialized view it refuses the `ALTER`.
 
 **Not changed.** Format 7 did not keep the form, so its functions act as `RETURN` until they are created again. A function still keeps its first tables from being dropped.
-The `ALTER` is checked when it is bound, so a materialized view that is created in that moment keeps the old table.
+A [later fix](alter-races-a-view-over-a-quoted-body.md) covers a view that races the `ALTER`.
 
 **Test.** Three cases in `UserFunctionsTest`, against PostgreSQL.
 

@@ -376,7 +376,9 @@ final class CatalogEdit {
       }
       builds.checkNameIsFree(table.name(), preparation);
     }
+    Relation before = catalog.require(table.id());
     catalog = catalog.altered(table, version);
+    QuotedCalls.checkAllPass(before, alter.actions(), catalog, othersBuilding());
     return !table.equals(relation);
   }
 
@@ -386,6 +388,13 @@ final class CatalogEdit {
       return false;
     }
     builds.checkNoneMentions(target, preparation);
+    if (migration.renames()) {
+      QuotedCalls.checkAllPass(
+          target.name(),
+          function -> migration.dependents().examined().containsValue(function.view().id()),
+          catalog,
+          othersBuilding());
+    }
     migration.newName().ifPresent(name -> builds.checkNameIsFree(name, preparation));
     addViews(ViewChange.of(migration, catalog));
     catalog = MigrationRules.apply(migration, target, catalog, version);
@@ -413,8 +422,22 @@ final class CatalogEdit {
         throw Violations.exists(name);
       }
     }
+    for (Definition.ChangeTables.Altered alter : definition.alters()) {
+      catalog
+          .find(alter.table())
+          .ifPresent(table ->
+              QuotedCalls.checkAllPass(table, alter.actions(), change.catalog(), othersBuilding()));
+    }
     dropped.addAll(change.dropped());
     catalog = change.catalog();
+  }
+
+  /** Without the views of the commit that is being made, which were bound with its steps. */
+  private List<ViewChange> othersBuilding() {
+    Optional<PreparedCommit> own = preparation.flatMap(start::preparedBy);
+    return builds.waiting().stream()
+        .filter(change -> own.filter(commit -> commit.reserves(change.id())).isEmpty())
+        .toList();
   }
 
   private boolean drop(Definition.Drop drop, long author) {

@@ -464,9 +464,7 @@ public final class CatalogVersion implements Catalog {
   boolean isChecked(RelationId view) {
     return uncommitted.prepared().values().stream()
         .anyMatch(commit ->
-            commit.hasCheckedViews()
-                && commit.firstNumber() <= view.number()
-                && view.number() <= commit.lastNumber());
+commit.hasCheckedViews() && commit.reserves(view));
   }
 
   List<RelationId> tablesToBeHidden() {

@@ -22,6 +22,10 @@ record PreparedCommit(
     List<Relation.Table> tables,
     List<RelationId> hidden,
     boolean hasCheckedViews) {
+  boolean reserves(RelationId id) {
+    return firstNumber <= id.number() && id.number() <= lastNumber;
+  }
+
   void write(WireWriter out, Level level) {
     out.writeInt(firstNumber)
         .writeInt(lastNumber)

@@ -40,6 +40,7 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
       throw Violations.replaced(first.name());
     }
     MigrationRules.checkInputsStayed(first, catalog);
+    QuotedCalls.checkSawAllColumns(first, catalog);
     if (catalog.level().isAtLeast(Level.V8)
         && first.text().inputs().stream().anyMatch(input -> catalog.find(input.name()).isEmpty())) {
       throw Violations.dropped();

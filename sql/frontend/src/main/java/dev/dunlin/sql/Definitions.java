@@ -54,7 +54,7 @@ final class Definitions {
     binding.plainViews().keepInputs();
     Definition definition = bindAny(node, binding);
     new SequenceNames(binding.catalog()).check(definition);
-    QuotedBody.checkViewsSurvive(definition, binding.catalog());
+    definition = QuotedBody.vetted(definition, binding.catalog());
     if ((node instanceof CreateTableContext || node instanceof AlterTableContext)
         && binding.plainViews().wereRead()) {
       throw Errors.unsupported(node, "a user's function in a CHECK or a DEFAULT")

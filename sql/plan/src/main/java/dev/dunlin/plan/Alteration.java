@@ -115,6 +115,18 @@ public sealed interface Alteration {
     }
   }
 
+  /** Says that the binder has found a function's quoted body unaffected by the new columns. */
+  record Unnoticed(String function, String body) implements Alteration {
+    public Unnoticed(SqlFunction function) {
+      this(function.view().name(), function.view().sql());
+    }
+
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      return table;
+    }
+  }
+
   /** What has the name of an ALTER's table comes to, or an error for the client. */
   static Relation.Table applyAll(Definition.Alter alter, @Nullable Relation named) {
     if (!(named instanceof Relation.Table table)) {
@@ -171,6 +183,8 @@ public sealed interface Alteration {
       case DropRetention drop -> out.writeByte(drop.keepsZone() ? 111 : 3);
       case Rename rename -> out.writeByte(5).writeString(rename.name());
       case ExpectWidth(int width) -> out.writeByte(80).writeInt(width);
+      case Unnoticed(String function, String body) ->
+          out.writeByte(112).writeString(function).writeString(body);
     }
   }
 
@@ -191,6 +205,7 @@ public sealed interface Alteration {
               tag == 2 ? RetentionZone.UTC : RetentionZone.read(in));
       case 3, 111 -> new DropRetention(tag == 111);
       case 5 -> new Rename(in.readString());
+      case 112 -> new Unnoticed(in.readString(), in.readString());
       case 80 -> new ExpectWidth(in.readInt());
       default -> throw new MalformedException("unknown kind of alteration " + tag);
     };

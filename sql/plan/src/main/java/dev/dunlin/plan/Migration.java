@@ -30,7 +30,8 @@ public record Migration(
   /**
    * What a change of columns means for the views. Only the binder can tell which texts use one.
    *
-   * @param examined the views that name the table or a view that changes, by name
+   * @param examined the views that name the table or a view that changes, by name. For a rename,
+   *     the functions whose quoted bodies name the relation, and are not affected
    * @param views new versions, as in {@link Definition.Replace}
    * @param plainColumns the new columns of the plain views that use a changed one, by name
    */
@@ -48,6 +49,14 @@ public record Migration(
             change instanceof ColumnChange.Drop
                 || change instanceof ColumnChange.Widen
                 || change instanceof ColumnChange.AllowNull);
+  }
+
+  public boolean renames() {
+    return newName.isPresent() || changes.stream().anyMatch(ColumnChange.Rename.class::isInstance);
+  }
+
+  public Migration with(Dependents others) {
+    return new Migration(kind, name, ifExists, origin, boundAt, newName, changes, others);
   }
 
   /** The same, where its relations have other numbers. */

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import java.util.stream.Stream;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
@@ -32,6 +33,18 @@ public record SqlFunction(Relation.PlainView view) {
             && view.fields().getLast().name().isEmpty()
         ? Optional.of(new SqlFunction(view))
         : Optional.empty();
+  }
+
+  /** The functions with quoted bodies that a view calls, and that name a relation. */
+  public static Stream<SqlFunction> quotedOver(String name, Relation.View caller, Catalog catalog) {
+    return caller.plainViews().stream()
+        .flatMap(id -> catalog.find(id).flatMap(SqlFunction::of).stream())
+        .filter(called -> called.isQuotedOver(name));
+  }
+
+  public boolean isQuotedOver(String relation) {
+    return view.traits().isQuoted()
+        && view.inputs().stream().anyMatch(input -> input.name().equals(relation));
   }
 
   public static String catalogName(String function) {

@@ -1,5 +1,9 @@
 package dev.dunlin.sql.query;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Alteration;
@@ -65,21 +69,29 @@ public record QuotedBody(SqlFunction function) {
                 + ". Set the search_path that the function was created with, or create it again, best with RETURN.");
   }
 
-  /** A materialized view is never bound at a read, so the change itself is refused. */
-  public static void checkViewsSurvive(Definition definition, Catalog catalog) {
+  /**
+   * A materialized view is never bound at a read, so the change itself is refused. Otherwise it
+   * gets a list of the bodies that it leaves alone, since a view may yet come to call any.
+   */
+  public static Definition vetted(Definition definition, Catalog catalog) {
     Set<String> lost = new HashSet<>();
     Set<String> gained = new HashSet<>();
-    if (definition instanceof Definition.Migrate(Migration migration)) {
+    if (definition instanceof Definition.Migrate(Migration migration) && migration.renames()) {
       for (ColumnChange change : migration.changes()) {
         if (change instanceof ColumnChange.Rename(String column, String newName)) {
           lost.add(column);
           gained.add(newName);
         }
       }
-      refuseUnderViews(
-          migration.name(),
-          catalog,
-          body -> migration.newName().isPresent() || body.mayNotice(lost, gained));
+      Map<String, RelationId> unaffected =
+          unaffected(
+                  migration.name(),
+                  catalog,
+                  body -> migration.newName().isPresent() || body.mayNotice(lost, gained))
+              .map(SqlFunction::view)
+              .collect(Collectors.toMap(Relation::name, Relation::id));
+      return new Definition.Migrate(
+          migration.with(new Migration.Dependents(unaffected, List.of(), Map.of())));
     } else if (definition instanceof Definition.Alter alter) {
       for (Alteration action : alter.actions()) {
         if (action instanceof Alteration.AddColumn add) {
@@ -89,23 +101,24 @@ public record QuotedBody(SqlFunction function) {
       catalog
           .find(alter.table())
           .ifPresent(table -> table.fields().forEach(field -> gained.remove(field.name())));
-      refuseUnderViews(alter.table(), catalog, body -> body.mayNotice(lost, gained));
+      Stream<Alteration> notes =
+          unaffected(alter.table(), catalog, body -> body.mayNotice(lost, gained))
+              .filter(_ -> !gained.isEmpty())
+              .map(Alteration.Unnoticed::new);
+      return new Definition.Alter(
+          alter.table(), alter.ifExists(), Stream.concat(alter.actions().stream(), notes).toList());
     }
+    return definition;
   }
 
-  private static void refuseUnderViews(
+  /** The quoted bodies over a relation that notice nothing. Throws if a view calls any other. */
+  private static Stream<SqlFunction> unaffected(
       String changed, Catalog catalog, Predicate<QuotedBody> notices) {
+    Predicate<SqlFunction> isAffected = function -> notices.test(new QuotedBody(function));
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View view) {
         Optional<SqlFunction> affected =
-            view.plainViews().stream()
-                .flatMap(id -> catalog.find(id).flatMap(SqlFunction::of).stream())
-                .filter(called ->
-                    called.view().traits().isQuoted()
-                        && called.view().inputs().stream()
-                            .anyMatch(input -> input.name().equals(changed))
-                        && notices.test(new QuotedBody(called)))
-                .findFirst();
+            SqlFunction.quotedOver(changed, view, catalog).filter(isAffected).findFirst();
         if (affected.isPresent()) {
           throw SqlException.notSupported(
                   "changing what a name means in a quoted body that a materialized view calls")
@@ -115,6 +128,9 @@ public record QuotedBody(SqlFunction function) {
         }
       }
     }
+    return catalog.relations().stream()
+        .flatMap(relation -> SqlFunction.of(relation).stream())
+        .filter(function -> function.isQuotedOver(changed) && !isAffected.test(function));
   }
 
   /** Whether it may read otherwise once an input's columns have lost and gained these names. */
