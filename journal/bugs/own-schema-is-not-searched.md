@@ -9,7 +9,7 @@
 **Fix.** It is PostgreSQL's. As there, a schema that she may not use is skipped. A name in a URL is still one in `public`, so no feed changes its table.
 
 **Not changed.** A name that is found past the first schema has the catalog confirmed, which would have added a round trip to every statement of everybody. So the default path leaves out a schema that this node does not know.
-In the moment after `CREATE SCHEMA`, a node that has not heard of it can still find the table in `public`.
+A [later fix](read-misses-a-new-own-schema.md) covers a node that has not heard of it.
 
 **Test.** `SchemasTest.aUsersOwnSchemaComesFirstInSqlOnceSheMayUseIt`.
 

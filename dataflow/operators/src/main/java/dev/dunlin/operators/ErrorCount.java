@@ -18,6 +18,8 @@ import java.util.List;
 
 /** How many of a view's rows hold an error. {@code mark} is that of one of them, if any does. */
 public record ErrorCount(long goodRows, long errorRows, byte mark) {
+  public static final ErrorCount NONE = new ErrorCount(0, 0, (byte) 0);
+
   /** The query whose answer {@link #of} takes. */
   public static Query query(Relation.View view) {
     return query(view.scan());
@@ -45,6 +47,11 @@ public record ErrorCount(long goodRows, long errorRows, byte mark) {
     long rows = ((LongColumn) answer.column(0)).values()[0];
     long errorRows = ((LongColumn) answer.column(1)).values()[0];
     return new ErrorCount(rows - errorRows, errorRows, answer.column(2).mark(0));
+  }
+
+  public ErrorCount plus(ErrorCount other) {
+    return new ErrorCount(
+        goodRows + other.goodRows, errorRows + other.errorRows, errorRows > 0 ? mark : other.mark);
   }
 
   /** One of the errors. There must be one. */

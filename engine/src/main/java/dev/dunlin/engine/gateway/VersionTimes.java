@@ -1,7 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.function.UnaryOperator;
-import dev.dunlin.plan.Query;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.rules.CatalogVersion;
@@ -12,10 +10,12 @@ import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.GroupWindow;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /** The times of the version that a query reads. One that is no longer known is NULL. */
 record VersionTimes(long epoch, VersionClock clock, Horizons horizons, Catalog catalog) {

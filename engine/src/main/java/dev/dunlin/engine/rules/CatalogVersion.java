@@ -463,8 +463,7 @@ public final class CatalogVersion implements Catalog {
   /** Whether a view is of a prepared commit whose session has checked it for errors. */
   boolean isChecked(RelationId view) {
     return uncommitted.prepared().values().stream()
-        .anyMatch(commit ->
-commit.hasCheckedViews() && commit.reserves(view));
+        .anyMatch(commit -> commit.hasCheckedViews() && commit.reserves(view));
   }
 
   List<RelationId> tablesToBeHidden() {

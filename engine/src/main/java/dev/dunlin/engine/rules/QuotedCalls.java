@@ -42,7 +42,10 @@ final class QuotedCalls {
 
   static void checkAllPass(
       Relation table, List<Alteration> actions, CatalogVersion after, List<ViewChange> building) {
-    if (after.find(table.id()).filter(now -> now.fields().size() > table.fields().size()).isEmpty()) {
+    if (after
+        .find(table.id())
+        .filter(now -> now.fields().size() > table.fields().size())
+        .isEmpty()) {
       return;
     }
     checkAllPass(

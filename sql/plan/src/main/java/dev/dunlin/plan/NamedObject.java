@@ -114,7 +114,10 @@ public record NamedObject(Kind kind, String name, RelationId table) {
     return switch (action) {
       case Alteration.SetRetention set -> set.eventTime().stream();
       case Alteration.AddColumn add -> Stream.of(add.field().name());
-      case Alteration.DropRetention _, Alteration.ExpectWidth _, Alteration.Rename _, Alteration.Unnoticed _ ->
+      case Alteration.DropRetention _,
+          Alteration.ExpectWidth _,
+          Alteration.Rename _,
+          Alteration.Unnoticed _ ->
           Stream.empty();
     };
   }

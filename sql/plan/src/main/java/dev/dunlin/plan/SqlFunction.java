@@ -1,12 +1,12 @@
 package dev.dunlin.plan;
 
-import java.util.stream.Stream;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A function of CREATE FUNCTION. Like a plain view, it is a text that is bound again wherever it is

@@ -82,7 +82,8 @@ class IndexReadsTest {
           @Override
           public void runInBackground(long turnsHad, Runnable task) {
             if (StackWalker.getInstance()
-                .walk(calls -> calls.anyMatch(call -> call.getClassName().endsWith("PlanningThread")))) {
+                .walk(calls ->
+                    calls.anyMatch(call -> call.getClassName().endsWith("PlanningThread")))) {
               held.add(task);
             } else {
               task.run();

@@ -5,11 +5,14 @@ import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.NodeStatus;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.membership.Tenure;
+import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.serve.ClientServer;
@@ -42,6 +45,10 @@ class OvertakenStatementsTest {
 
   private static final String NEW_TYPE =
       "ALTER TABLE t ADD m INT; UPDATE t SET m = n; ALTER TABLE t DROP n; ALTER TABLE t RENAME m TO n";
+
+  private static final String QUOTED =
+      "CREATE FUNCTION top(least_n INT) RETURNS INT LANGUAGE SQL AS 'SELECT max(n) FROM t WHERE n > least_n'";
+  private static final String OVER_QUOTED = "CREATE MATERIALIZED VIEW v AS SELECT top(id) FROM t";
 
   private Connection db;
   private Connection other;
@@ -140,6 +147,54 @@ class OvertakenStatementsTest {
     assertThat(outcome(db, "COMMIT")).containsExactly("40001");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RENAME TO u", "RENAME n TO m", "ADD least_n INT"})
+  void aChangeThatAQuotedBodyWouldNoticeIsRefusedOnceAViewCallsThat(String change)
+      throws SQLException {
+    run(db, QUOTED);
+    run(db, "BEGIN; ALTER TABLE t " + change);
+    run(other, OVER_QUOTED);
+    assertThat(outcome(db, "COMMIT")).singleElement().isIn("0A000", "40001");
+    run(db, "BEGIN; ALTER TABLE t ADD a INT; ALTER TABLE t RENAME a TO b; COMMIT");
+  }
+
+  @Test
+  void soIsAViewThatSuchAColumnOvertakes() throws Exception {
+    AtomicBoolean isAdded = new AtomicBoolean();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Defined> define(
+              Definition definition, long author, Tenure sentIn) {
+            runOnce("ALTER TABLE t ADD least_n INT", isAdded);
+            return super.define(definition, author, sentIn);
+          }
+        };
+    run(db, QUOTED);
+    try (Connection author = connectTo(database)) {
+      assertThat(outcome(author, OVER_QUOTED)).containsExactly("0A000");
+    }
+  }
+
+  @Test
+  void aReadFindsTheUsersOwnSchemaThatItsNodeHadNotHeardOf() throws Exception {
+    AtomicBoolean isCreated = new AtomicBoolean();
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            runOnce("CREATE SCHEMA admin; CREATE TABLE admin.t AS SELECT 7 AS n", isCreated);
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    try (Connection reader =
+        OneSession.connect(new ClientServer(database, database.memory()), "admin")) {
+      assertThat(rows(reader, "SELECT n FROM t")).containsExactly("7");
+    } finally {
+      run(db, "DROP SCHEMA IF EXISTS admin CASCADE");
+    }
+  }
+
   @Test
   void aWaitingViewTakesNoOtherColumn() throws SQLException {
     run(db, "ALTER TABLE t ADD m INT; CREATE VIEW v AS SELECT id AS x FROM t");
@@ -204,6 +259,31 @@ class OvertakenStatementsTest {
       run(db, "SET write_id = 'fee:2'");
       assertThat(rows(db, "UPDATE t SET n = fee(n) WHERE id = 2 RETURNING n + 1"))
           .containsExactly("41");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReplaceThatIsTooLargeForOneQueryIsJudgedWithItsOwnRows(int divisor) throws Exception {
+    Database small =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> read(Query query, long least, boolean latest) {
+            return query.keepsErrors()
+                    && !query.overlays().isEmpty()
+                    && !SplitQuery.of(query).fragments().toString().contains(Ops.KEY_HASH)
+                ? CompletableFuture.failedFuture(new SqlException("54000", "too many groups"))
+                : super.read(query, least, latest);
+          }
+        };
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, %s AS x FROM t GROUP BY n";
+    run(db, "UPDATE t SET n = " + (1 - divisor));
+    run(db, replace.formatted("max(n)"));
+    try (Connection author = connectTo(small)) {
+      assertThat(
+              outcome(
+                  author, "UPDATE t SET n = " + divisor + ";" + replace.formatted("1 / max(n)")))
+          .isEqualTo(divisor == 0 ? List.of("22012") : List.of());
     }
   }
 

@@ -254,12 +254,7 @@ final class PagedWrite {
   }
 
   private Query within(Database.Stretch stretch) {
-    Expr hash = hash();
-    Expr isWithin =
-        Ops.and(
-            List.of(
-                compare(Ops.GREATER_OR_EQUAL, hash, stretch.first()),
-                compare(Ops.LESS_OR_EQUAL, hash, stretch.last())));
+    Expr isWithin = Ops.and(between(hash(), stretch.first(), stretch.last()));
     return new Query(
         new Rel.Filter(search.rows(), isWithin),
         search.fields(),
@@ -267,6 +262,11 @@ final class PagedWrite {
         0,
         Long.MAX_VALUE,
         search.overlays());
+  }
+
+  static List<Expr> between(Expr hash, long first, long last) {
+    return List.of(
+        compare(Ops.GREATER_OR_EQUAL, hash, first), compare(Ops.LESS_OR_EQUAL, hash, last));
   }
 
   private static Expr compare(String comparison, Expr value, long bound) {

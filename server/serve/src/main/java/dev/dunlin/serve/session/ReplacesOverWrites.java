@@ -4,12 +4,16 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.build.ReplaceChecks;
 import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.operators.ErrorCount;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -30,6 +34,13 @@ import java.util.Set;
  * @param draft the transaction's
  */
 record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
+  private static final int SLICED_COLUMNS_MAX = 4;
+
+  /** Each slice scans the tables anew. One that is too large is cut in four, down to a 256th. */
+  private static final int SLICE_BITS = 2;
+
+  private static final int SLICE_BITS_MAX = 8;
+
   /**
    * Throws if a replace would turn a working view into errors. Returns false if it leaves that
    * judgment to the cluster.
@@ -81,14 +92,53 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
             state -> state instanceof ViewState.Suspended && state.view().id().equals(live.id()));
   }
 
-  /** Empty if the view is too large for a one-off query. */
+  /**
+   * A view that is too large for one query is counted in slices, by the hash of one column. That
+   * helps only if the filter can go below the large step, so several columns are tried. Empty if
+   * none helps.
+   */
   private Optional<ErrorCount> countOverWrites(Relation.View view) throws IOException {
+    Rel rows = withEndedViewsInlined(view.scanWithSortColumns());
+    Optional<ErrorCount> count = countWhere(view, rows, List.of());
+    List<Expr> columns = Ops.identity(rows.types());
+    List<Expr> key = view.key().map(all -> all.stream().map(columns::get).toList()).orElse(columns);
+    for (int c = 0; count.isEmpty() && c < Math.min(key.size(), SLICED_COLUMNS_MAX); c++) {
+      Expr hash = new Expr.Call(Ops.KEY_HASH, List.of(key.get(c)), Type.BIGINT);
+      count = countInSlices(view, rows, hash, Long.MIN_VALUE, SLICE_BITS);
+    }
+    return count;
+  }
+
+  /** For the hashes from {@code start} on, in slices that each share so many leading bits. */
+  private Optional<ErrorCount> countInSlices(
+      Relation.View view, Rel rows, Expr hash, long start, int bits) throws IOException {
+    long width = 1L << (Long.SIZE - bits);
+    ErrorCount total = ErrorCount.NONE;
+    for (int slice = 0; slice < 1 << SLICE_BITS; slice++) {
+      long first = start + slice * width;
+      Optional<ErrorCount> part =
+          countWhere(view, rows, PagedWrite.between(hash, first, first + width - 1));
+      if (part.isEmpty() && bits < SLICE_BITS_MAX) {
+        part = countInSlices(view, rows, hash, first, bits + SLICE_BITS);
+      }
+      if (part.isEmpty()) {
+        return part;
+      }
+      total = total.plus(part.get());
+    }
+    return Optional.of(total);
+  }
+
+  /** Empty if those rows are too many for a one-off query. */
+  private Optional<ErrorCount> countWhere(Relation.View view, Rel rows, List<Expr> conditions)
+      throws IOException {
     try {
-      Rel rows = withEndedViewsInlined(view.scanWithSortColumns());
       List<Field> fields = rows.types().stream().map(type -> new Field("", type, true)).toList();
       Query own =
           session.deferred().overlaid(new Query(rows, fields, List.of(), 0, Long.MAX_VALUE));
-      Query count = ErrorCount.query(Faults.carry(own.rows(), this::find, view.key()));
+      Query count =
+          ErrorCount.query(
+              FilterPushdown.filter(Faults.carry(own.rows(), this::find, view.key()), conditions));
       Query overlaid =
           new Query(count.rows(), count.fields(), List.of(), 0, Long.MAX_VALUE, own.overlays());
       return Optional.of(count(overlaid.keepingErrors()));

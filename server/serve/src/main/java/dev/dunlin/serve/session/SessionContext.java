@@ -63,6 +63,10 @@ final class SessionContext implements BindContext, Catalog {
   private @Nullable Instant statementStart;
   private @Nullable ZoneId zone;
   private @Nullable List<String> searchPath;
+
+  /** The session's search path, as the binder first got it. */
+  private @Nullable List<String> searched;
+
   private @Nullable Long token;
   private int namedBeforeReturning;
 
@@ -152,6 +156,11 @@ final class SessionContext implements BindContext, Catalog {
 
   private boolean isOutdated(boolean createsRelation) {
     Catalog now = session.deferred().visible(session.database().catalog());
+    // The path leaves out the user's own schema while there is none, and those closed to the user.
+    if (searched != null
+        && !searched.equals(SearchPathSetting.of(session, () -> Optional.of(now)))) {
+      return true;
+    }
     return named.stream()
             .anyMatch(
                 bound -> now.find(bound.name()).filter(found -> isSame(bound, found)).isEmpty())
@@ -278,9 +287,12 @@ final class SessionContext implements BindContext, Catalog {
 
   @Override
   public List<String> searchPath() {
-    return searchPath == null
-        ? SearchPathSetting.of(session, () -> catalogAtHand().map(_ -> this))
-        : searchPath;
+    if (searchPath != null) {
+      return searchPath;
+    }
+    List<String> path = SearchPathSetting.of(session, () -> catalogAtHand().map(_ -> this));
+    searched = searched == null ? path : searched;
+    return path;
   }
 
   @Override

@@ -1,10 +1,7 @@
 package dev.dunlin.sql.query;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Catalog;
@@ -24,9 +21,12 @@ import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.antlr.v4.runtime.tree.Trees;
