@@ -66,6 +66,10 @@ SELECT 'b' LIKE 'a\', 'a' LIKE 'a\', '' LIKE '%\', 'ba' LIKE '%a\', 'a' LIKE '%_
 SELECT avg(t), sum(t), percentile_cont(0.5) WITHIN GROUP (ORDER BY t) FROM unnest('{09:00,20:00}'::time[]) t
 SELECT jsonb_agg(DISTINCT d) FROM unnest('{9,10,null,NULL,[],[[]],"{}",false,9,NULL,[2],"[1,1]"}'::jsonb[]) d
 SELECT jsonb_array_length(jsonb_agg(DISTINCT d)), jsonb_agg(DISTINCT d) FILTER (WHERE false) FROM unnest('{9,9.0,[1.0],[1]}'::jsonb[]) d
+SELECT array_agg(DISTINCT d), array_agg(DISTINCT d ORDER BY d DESC), array_agg(DISTINCT d ORDER BY d NULLS FIRST), array_agg(DISTINCT d ORDER BY d DESC NULLS LAST) FROM unnest('{9,10,null,NULL,[],[[]],"{}",false,9,NULL,[2],"[1,1]","\"a b\"","null"}'::jsonb[]) d
+SELECT jsonb_agg(DISTINCT d), jsonb_agg(DISTINCT d ORDER BY d DESC), jsonb_agg(DISTINCT d ORDER BY d NULLS FIRST), jsonb_agg(DISTINCT d ORDER BY d DESC NULLS LAST) FROM unnest('{9,10,null,NULL,[],[[]],"{}",false,9,NULL,[2],"[1,1]","\"a b\"","null"}'::jsonb[]) d
+SELECT array_agg(DISTINCT d) FILTER (WHERE d IS NULL), array_agg(DISTINCT d) FILTER (WHERE false), array_agg(DISTINCT d) FILTER (WHERE d > '9') FROM unnest('{9,10,null,NULL,[],[[]],"{}",false,9,NULL,[2],"[1,1]","\"a b\"","null"}'::jsonb[]) d
+SELECT cardinality(array_agg(DISTINCT d)), jsonb_array_length(jsonb_agg(DISTINCT d ORDER BY d DESC)) FROM (SELECT ('[' || repeat('1,', 60000) || n || ']')::jsonb d FROM generate_series(1, 2) n) s
 SELECT length(jsonb_agg(DISTINCT ('[' || repeat('1,', 60000) || n || ']')::jsonb)::text) FROM generate_series(1, 2) n
 SELECT y_of(id), y_of(id), sum(y_of(id)) OVER (ORDER BY y_of(id), id), generate_series(1, 2) FROM a ORDER BY y_of(id), id
 SELECT x, y_of(x), CASE WHEN x > 1 THEN y_of(x) END FROM a GROUP BY x HAVING y_of(x) IS NOT NULL ORDER BY y_of(x), x

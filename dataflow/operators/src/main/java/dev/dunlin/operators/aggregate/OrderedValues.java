@@ -126,7 +126,7 @@ final class OrderedValues implements Picker {
     long[] count = {0};
     String[] previous = {""};
     boolean fits =
-        values.allMatch((value, weight) -> {
+        values.allMatch(call.reading.descending(), (value, weight) -> {
           String keyed = (String) value;
           if (call.isDistinct && count[0] > 0 && repeats(previous[0], keyed)) {
             return true;

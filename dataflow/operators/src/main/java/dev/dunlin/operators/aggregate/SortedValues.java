@@ -142,8 +142,13 @@ final class SortedValues implements KeyTable.Sized {
 
   /** Gives the values in order, with their weights, for as long as they pass a test. */
   boolean allMatch(ObjectLongPredicate<Object> test) {
-    for (Block block : blocks) {
-      for (int at = 0; at < block.size; at++) {
+    return allMatch(false, test);
+  }
+
+  boolean allMatch(boolean descending, ObjectLongPredicate<Object> test) {
+    for (Block block : descending ? blocks.reversed() : blocks) {
+      for (int step = 0; step < block.size; step++) {
+        int at = descending ? block.size - 1 - step : step;
         if (!test.apply(block.values[at], block.weights[at])) {
           return false;
         }

@@ -11,6 +11,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.ArrayFunctions;
+import dev.dunlin.expr.function.JsonSets;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Floats;
@@ -91,16 +92,19 @@ final class OrderedAggregates {
   }
 
   private Expr listed(Expr value, SortOrder inputOrder) {
+    Optional<SortKey> order = orderOfDistinctDocuments(List.of(value));
+    if (order.isPresent()) {
+      return arrayOfDistinctDocuments(order.get());
+    }
     Type array = Type.arrayOf(value.type());
     return enclosed(
         "{}", joined(apply(ArrayFunctions.ITEM, value), ",", List.of(value), inputOrder), array);
   }
 
   private Expr json(List<Expr> arguments, SortOrder inputOrder) {
-    if (node.DISTINCT() != null
-        && node.orderBy() == null
-        && Ops.types(arguments).equals(List.of(Type.JSONB))) {
-      return enclosed("[]", distinctDocuments(arguments.getFirst()), Type.JSONB);
+    Optional<SortKey> order = orderOfDistinctDocuments(arguments);
+    if (order.isPresent()) {
+      return distinctDocuments(order.get(), filter);
     }
     Expr text = apply(Ops.COALESCE, jsonText(arguments.getLast()), text("null"));
     if (arguments.size() == 1) {
@@ -115,25 +119,53 @@ final class OrderedAggregates {
         Type.JSONB);
   }
 
+  /** Empty unless the call lists distinct documents, sorted by nothing else. */
+  private Optional<SortKey> orderOfDistinctDocuments(List<Expr> arguments) {
+    if (node.DISTINCT() == null || !Ops.types(arguments).equals(List.of(Type.JSONB))) {
+      return Optional.empty();
+    }
+    List<SortKey> keys =
+        Lists.concat(
+            Sorting.keys(node.orderBy(), binder::value),
+            List.of(new SortKey(arguments.getFirst(), false, false)));
+    return Optional.of(keys.getFirst())
+        .filter(_ -> keys.stream().map(SortKey::value).allMatch(arguments::contains));
+  }
+
+  /** A NULL is counted apart, since a JSON array has it as a null of its own. */
+  private Expr arrayOfDistinctDocuments(SortKey order) {
+    Expr document = order.value();
+    Expr items =
+        apply(JsonSets.ITEMS, distinctDocuments(order, Ops.and(List.of(filter, Ops.isNotNull(document)))));
+    Expr none = new Expr.Literal(Type.JSONB, null);
+    return apply(
+        Ops.CASE,
+        apply(Ops.EQUAL, count(document), count(Ops.TRUE)),
+        items,
+        order.nullsFirst() ? apply("array_prepend", none, items) : apply("array_append", items, none));
+  }
+
   /** They are sorted as they are, since the digits for that would be many times as long. */
-  private Expr distinctDocuments(Expr document) {
+  private Expr distinctDocuments(SortKey order, Expr condition) {
+    Expr document = order.value();
     // Only at the top does an empty array come before all else.
     Expr rank =
         apply(
             Ops.CASE,
             apply(Ops.IS_NULL, document),
-            Literals.bigint(2),
+            Literals.bigint(order.nullsFirst() == order.descending() ? 2 : -1),
             apply(Ops.EQUAL, document, new Expr.Literal(Type.JSONB, "[]")),
             Literals.bigint(0),
             Literals.bigint(1));
-    return symbols.apply(
+    Expr items = symbols.apply(
         new AggregateCall(
             AggregateCall.Kind.ORDERED,
             apply("jsonb_build_array", rank, document),
             true,
-            filter,
+            condition,
             Type.TEXT,
-            Reading.joined(",")));
+            new Reading(Reading.Form.JOINED, 0, order.descending(), ",")));
+    return enclosed("[]", items, Type.JSONB);
   }
 
   private static Expr jsonText(Expr value) {
