@@ -187,6 +187,9 @@ public final class SplitQuery {
    * A result that is too large to be tidied lets go of the columns that are only there for that.
    */
   private Batch collect(OneOff run, Rel rest, Charges charges) {
+    if (!order.isEmpty() && rowsWanted() < Integer.MAX_VALUE && isSeries(rest)) {
+      return contenders(run, rest, charges);
+    }
     if (!anyOrderWillDo() || rest.types().size() == query.fields().size() || mayRetract(rest)) {
       return run.collect(rest);
     }
@@ -202,6 +205,37 @@ public final class SplitQuery {
           count[0] += rows.size();
           held.add(count[0] > TIDY_ROWS_MAX ? shown(rows) : rows);
           charges.holdRows(rows.size(), held.getLast().width());
+        });
+    return Batches.net(held);
+  }
+
+  private static boolean isSeries(Rel rel) {
+    return switch (rel) {
+      case Rel.Repeat _ -> true;
+      case Rel.Filter _, Rel.Project _ -> isSeries(Rels.inputs(rel).getFirst());
+      default -> false;
+    };
+  }
+
+  /** A series takes no row back, so those that already come after the LIMIT can go. */
+  private Batch contenders(OneOff run, Rel series, Charges charges) {
+    SortColumns sorting = new SortColumns(series.types(), order);
+    List<Batch> held = new ArrayList<>(List.of(Batch.empty(series.types())));
+    long[] count = {0};
+    run.stream(
+        series,
+        rows -> {
+          charges.holdRows(rows);
+          held.add(rows);
+          count[0] += rows.size();
+          if (count[0] > 2 * rowsWanted() + TIDY_ROWS_MAX) {
+            Batch all = Batches.net(held);
+            int[] first = sorting.firstRows(all, rowsWanted());
+            held.clear();
+            held.add(all.gather(first, 0, first.length));
+            charges.releaseCells((count[0] - first.length) * (rows.width() + 1));
+            count[0] = first.length;
+          }
         });
     return Batches.net(held);
   }

@@ -123,6 +123,27 @@ class UnaskedOrderTest {
     assertThat(held.get() / rows.size()).isLessThan(20);
   }
 
+  @Test
+  void aLimitKeepsOnlyTheFirstRowsOfASeries() {
+    TestDatabase database = new TestDatabase();
+    var _ = database.run("CREATE TABLE pair (id INT PRIMARY KEY)");
+    var _ = database.run("INSERT INTO pair VALUES (2), (1)");
+    int count = 100_000;
+    AtomicLong held = new AtomicLong();
+    Meter meter =
+        new Meter() {
+          @Override
+          public void charge(long bytes) {
+            assertThat(held.addAndGet(bytes)).isLessThan(2L * count * Long.BYTES);
+          }
+        };
+    String series = "SELECT id, generate_series(" + count + ", id, -1) AS n FROM pair";
+    assertThat(meter.during(() -> database.run(series + " LIMIT 2 OFFSET 1").rows()))
+        .containsExactly("[1, 99999]", "[1, 99998]");
+    assertThat(meter.during(() -> database.run(series + " ORDER BY n LIMIT 3").rows()))
+        .containsExactly("[1, 1]", "[1, 2]", "[2, 2]");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"%s l", "%s l JOIN keyed k USING (id)"})
   void aSearchOfElementsTakesLittleMoreMemoryWithoutAKey(String from) {
