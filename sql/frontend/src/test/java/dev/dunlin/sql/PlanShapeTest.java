@@ -44,6 +44,15 @@ class PlanShapeTest {
   }
 
   @Test
+  void qualifyMayRepeatAGroupedSubquery() {
+    String key = "(SELECT max(m) FROM generate_series(1, 3) m WHERE m = n)";
+    String query =
+        "SELECT KEY FROM generate_series(1, 3) n GROUP BY 1 QUALIFY KEY > rank() OVER ()";
+    assertThat(new TestDatabase().run(query.replace("KEY", key)).rows())
+        .containsExactlyInAnyOrder("[2]", "[3]");
+  }
+
+  @Test
   void commaJoinsGetKeysAndAvoidCrossProducts() {
     assertThat(
             explain("SELECT a.id FROM a, nothing n, b WHERE b.x = a.x AND n.id = b.y AND a.y > 1"))

@@ -52,6 +52,10 @@ public record Scope(
     return Optional.empty();
   }
 
+  boolean hasColumn(String name) {
+    return Named.names(columns).contains(name) || (outer != null && outer.hasColumn(name));
+  }
+
   /** The item that qualifies a column or a star. */
   Range range(List<String> qualifier, NameContext node) {
     String alias = qualifier.getLast();

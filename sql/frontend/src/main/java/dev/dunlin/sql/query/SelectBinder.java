@@ -234,9 +234,12 @@ final class SelectBinder {
     if (node.qualify() == null) {
       return Ops.TRUE;
     }
-    Scope labelled =
-        requireNonNull(scope.outer()).with(List.of(), outputs).with(from.ranges(), from.columns());
+    Scope outer = requireNonNull(scope.outer());
+    Scope labelled = outer.with(List.of(), outputs).with(from.ranges(), from.columns());
+    // If an output hides an outer column, the same words may mean another subquery here.
+    boolean hidesColumn = Named.names(outputs).stream().anyMatch(outer::hasColumn);
     return new ExpressionBinder(binding, labelled, "QUALIFY", aggregates, windows)
+        .sharing(hidesColumn ? new RepeatedSubqueries() : subqueries)
         .condition(node.qualify().expression(), "QUALIFY");
   }
 
