@@ -16,6 +16,7 @@ import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Relation.PlainView;
+import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
@@ -25,6 +26,7 @@ import dev.dunlin.sql.query.Parameters;
 import dev.dunlin.sql.query.PlainViews;
 import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Scope;
+import dev.dunlin.sql.query.UserFunctions;
 import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.QualifiedText;
 import dev.dunlin.sql.syntax.StatementParser;
@@ -83,20 +85,34 @@ public record PortableSql(BindContext context) {
 
   /** {@code statement} gives the CREATE INDEX, with or without casts on its literals. */
   public String index(Relation index, Function<Boolean, String> statement) {
+    Index made = Index.of(index).orElseThrow();
+    if (Stream.concat(made.terms().stream(), made.predicate().stream())
+        .anyMatch(PostgresGaps::isMutable)) {
+      throw refusal("the index " + index.name(), "In PostgreSQL its terms depend on settings.");
+    }
     return firstExact(
         "the index " + index.name(),
         statement,
         text -> Index.of(created(text)).equals(Index.of(index)));
   }
 
-  /** {@code sql} is the view's own text, with schemas before its names. */
+  /** {@code sql} is the own text of a view or a function, with schemas before its names. */
   public String query(Relation view, String sql) {
-    String what = "the view " + view.name();
+    Optional<PlainView> function = SqlFunction.of(view).map(SqlFunction::view);
+    String what = (function.isPresent() ? "the function " : "the view ") + view.name();
+    Optional<String> gap = PostgresGaps.in(sql);
+    if (gap.isPresent()) {
+      throw refusal(what, "PostgreSQL has no " + gap.get() + ".");
+    }
+    if (function.isPresent() && function.get().traits().isQuoted()) {
+      // Each call reads it afresh, there as here.
+      return function.get().sql();
+    }
     List<PlainView.Input> inputs = Readers.inputsOf(view);
     if (inputs.stream()
         .flatMap(input -> context.catalog().find(input.name()).stream())
         .anyMatch(input -> input.kind() == Relation.Kind.FUNCTION)) {
-      throw refusal(what, "It calls a user's function, and a dump has none.");
+      throw refusal(what, "It calls a user's function.");
     }
     DerivedTable meant = rowsOf(view);
     String own = view instanceof PlainView plain ? plain.sql() : ((Relation.View) view).sql();
@@ -124,6 +140,11 @@ public record PortableSql(BindContext context) {
       Relation view, String sql, Predicate<List<PlainView.Input>> accepts) {
     Binding binding = binding();
     binding.plainViews().keepInputs();
+    if (view.kind() == Relation.Kind.FUNCTION) {
+      var function = new SqlFunction((PlainView) inUtc(view, sql, List.of()));
+      var _ = new UserFunctions(binding).tryOut(function);
+      return Optional.of(sql).filter(_ -> accepts.test(binding.plainViews().inputs()));
+    }
     if (view instanceof Relation.View) {
       binding.beginStandingQuery();
     }
@@ -234,7 +255,7 @@ public record PortableSql(BindContext context) {
     }
   }
 
-  private static SqlException refusal(String what, String why) {
+  public static SqlException refusal(String what, String why) {
     return SqlException.notSupported("a dump of " + what)
         .withDetail(why + " Leave it out, or use dunlin backup.");
   }
@@ -244,6 +265,10 @@ public record PortableSql(BindContext context) {
   }
 
   private Relation created(String statement) {
+    Optional<String> gap = PostgresGaps.in(statement);
+    if (gap.isPresent()) {
+      throw SqlException.notSupported(gap.get());
+    }
     return ((Definition.Create)
             Definitions.bind(Sql.parse(statement).getFirst().tree().definition(), binding()))
         .relation();

@@ -25,6 +25,7 @@ import dev.dunlin.sql.grammar.SqlParser.ShowOrResetContext;
 import dev.dunlin.sql.grammar.SqlParser.StatementContext;
 import dev.dunlin.sql.grammar.SqlParser.TransactionModeContext;
 import dev.dunlin.sql.grammar.SqlParser.TransactionModesContext;
+import dev.dunlin.sql.grammar.SqlParser.TypeContext;
 import dev.dunlin.sql.grammar.SqlParser.UnlistenContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.ExpressionBinder;
@@ -105,8 +106,15 @@ final class SessionStatements {
     }
     return new Statement.Prepare(
         Names.of(node.identifier()),
-        node.type().stream().map(TypeNames::of).toList(),
+        node.type().stream().map(SessionStatements::parameterType).toList(),
         new ParsedStatement(inner));
+  }
+
+  /** As in the protocol, an OID is an integer. pg_dump declares one. */
+  private static Type parameterType(TypeContext type) {
+    return type.array == null && TypeNames.internalName(type.scalarType()).equals("oid")
+        ? Type.INTEGER
+        : TypeNames.of(type);
   }
 
   static Statement execute(ExecuteContext node, Binding binding) {

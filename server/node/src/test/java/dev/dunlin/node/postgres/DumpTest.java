@@ -54,13 +54,7 @@ class DumpTest {
   void aDumpMeansTheSame(String definitions) throws Exception {
     define(definitions);
     try (Connection postgres = PostgresServer.shared().connect()) {
-      ProcessBuilder load = new ProcessBuilder("psql", "-X", "-q", "-v", "ON_ERROR_STOP=1");
-      load.environment().putAll(PostgresServer.shared().environment(postgres));
-      for (Process each : ProcessBuilder.startPipeline(List.of(dump("--schema-only"), load))) {
-        assertThat(errorsOf(each)).isEmpty();
-      }
-      run(db, ROW);
-      run(postgres, ROW);
+      loadInto(postgres);
       if (definitions.contains("MATERIALIZED")) {
         run(postgres, "REFRESH MATERIALIZED VIEW s.v");
       }
@@ -81,6 +75,8 @@ class DumpTest {
         "CREATE VIEW v WITH (timezone = 'Europe/Paris') AS SELECT at::date FROM pay",
         "SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW v AS SELECT id FROM pay WHERE at > '2027-01-01'",
         "SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE t (at TIMESTAMPTZ CHECK (at::date > '2027-01-01'))",
+        "CREATE VIEW v AS SELECT id FROM pay QUALIFY row_number() OVER (ORDER BY id) = 1",
+        "CREATE FUNCTION n() RETURNS BIGINT RETURN (SELECT approx_count_distinct(id) FROM pay)",
         "CREATE FUNCTION fee(n INT) RETURNS INT RETURN n / 10; CREATE VIEW v AS SELECT s.fee(net) FROM pay"
       })
   void whatNoSqlWouldSayFailsOnlyTheDumpsThatHaveIt(String definitions) throws Exception {
@@ -90,11 +86,53 @@ class DumpTest {
   }
 
   @Test
-  void aWindowedViewNamesItsTablesSchema() throws Exception {
+  void aWindowedViewIsRefusedAndItsTextNamesItsTablesSchema() throws Exception {
     define(
         "CREATE VIEW v AS SELECT window_start, count(*) FROM TUMBLE(pay, at, interval '1 hour') GROUP BY 1");
+    assertThat(errorsOf(dump("--schema-only").start())).contains("a dump of", "TUMBLE(s.pay,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON pay ((at::date))",
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE INDEX ON pay ((at::date))",
+        "CREATE MATERIALIZED VIEW v AS TABLE pay; CREATE INDEX ON v (concat(id, net))",
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL) WITH (revision = 'n')"
+      })
+  void aDumpOfRowsNeedsNoDefinition(String definitions) throws Exception {
+    define(definitions);
+    assertThat(errorsOf(dump("--schema-only").start())).contains("a dump of", "not supported");
+    ProcessBuilder rows = dump("--data-only");
+    rows.command().add(definitions.contains("revision") ? "--table=s.t" : "--schema=s");
+    assertThat(errorsOf(rows.start())).isEmpty();
+  }
+
+  @Test
+  void aDumpHasFunctionsAndGrants() throws Exception {
+    define(
+        """
+        CREATE FUNCTION fee(n INT, INT) RETURNS NUMERIC STRICT RETURN coalesce(n, 5) / $2;
+        CREATE FUNCTION net_of(k INT) RETURNS INT RETURN (SELECT net FROM pay WHERE id = k);
+        CREATE FUNCTION word() RETURNS TEXT LANGUAGE SQL AS 'SELECT ''a'' || count(*) FROM pay';
+        ALTER TABLE pay RENAME net TO old; CREATE TABLE t (id SERIAL);
+        GRANT USAGE ON SCHEMA s TO PUBLIC; GRANT SELECT, INSERT ON t TO PUBLIC\
+        """);
+    try (Connection postgres = PostgresServer.shared().connect()) {
+      loadInto(postgres);
+      run(postgres, "SET search_path = s");
+      String calls = "SELECT fee(9, 2), fee(NULL, 1), net_of(1), word()";
+      assertThat(rows(postgres, calls)).isEqualTo(rows(db, calls));
+      assertThat(
+              rows(
+                  postgres,
+                  "SELECT has_schema_privilege('public', 'public', 'USAGE'), has_schema_privilege('public', 's', 'USAGE'), has_table_privilege('public', 't', 'INSERT'), has_sequence_privilege('public', 't_id_seq', 'USAGE'), has_table_privilege('public', 't', 'DELETE')"))
+          .containsExactly("t|t|t|t|f");
+    }
+    define("CREATE USER \"A b\"; GRANT UPDATE ON pay TO \"A b\"");
     assertThat(dump("--schema-only").start().inputReader().readAllAsString())
-        .contains("TUMBLE(s.pay,");
+        .contains("GRANT UPDATE ON TABLE s.pay TO \"A b\";")
+        .doesNotContain("REVOKE", "AUTHORIZATION");
   }
 
   @Test
@@ -117,6 +155,16 @@ class DumpTest {
         .containsExactly("t_id_seq");
   }
 
+  private void loadInto(Connection postgres) throws Exception {
+      ProcessBuilder load = new ProcessBuilder("psql", "-X", "-q", "-v", "ON_ERROR_STOP=1");
+      load.environment().putAll(PostgresServer.shared().environment(postgres));
+      for (Process each : ProcessBuilder.startPipeline(List.of(dump("--schema-only"), load))) {
+        assertThat(errorsOf(each)).isEmpty();
+      }
+      run(db, ROW);
+      run(postgres, ROW);
+  }
+
   private void define(String statements) throws Exception {
     for (String statement : statements.split(";", -1)) {
       run(db, statement);
@@ -124,7 +172,7 @@ class DumpTest {
   }
 
   private static ProcessBuilder dump(String option) {
-    return CLUSTER.client("pg_dump", "--no-owner", option).redirectErrorStream(false);
+    return CLUSTER.client("pg_dump", "--username=admin", "--no-owner", option).redirectErrorStream(false);
   }
 
   private static String errorsOf(Process process) throws Exception {

@@ -46,7 +46,7 @@ record AccessTables(User reader, Catalog catalog) {
     return rows;
   }
 
-  private boolean isShown(long id) {
+  boolean isShown(long id) {
     return reader.has(Power.SUPERUSER) || id == reader.id() || id == Access.PUBLIC;
   }
 

@@ -85,7 +85,11 @@ record IndexListing(Relation relation, Index index, Relation on) {
         : statement(names, false);
   }
 
-  String statement(Namespaces names, boolean typesLiterals) {
+  String exactStatement(PortableSql dump, Namespaces names) {
+    return dump.index(relation, typed -> statement(names, typed));
+  }
+
+  private String statement(Namespaces names, boolean typesLiterals) {
     ExprSql sql = PortableSql.writer(on, typesLiterals);
     List<String> terms = index.terms().stream().map(term -> termText(term, sql)).toList();
     return "CREATE INDEX %s ON %s USING %s (%s)%s"

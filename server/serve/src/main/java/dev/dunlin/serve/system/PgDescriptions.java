@@ -62,6 +62,7 @@ record PgDescriptions(PostgresCatalog of) {
 
   void fillDependencies(CatalogRows rows) {
     SequenceListing.allOf(of.catalog()).forEach(sequence -> sequence.addOwnerTo(rows));
+    new DumpedFunctions(of).fillDependencies(rows);
     for (Relation view : views()) {
       depends(view, view, "i", rows);
       Readers.inputsOf(view).stream()

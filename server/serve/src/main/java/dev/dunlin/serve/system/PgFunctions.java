@@ -49,9 +49,9 @@ record PgFunctions(PostgresCatalog of) {
                       .map(of.names()::isVisible)
                       .orElse(true)));
     }
-    Optional<Routine> ofPrivileges = new PgPrivileges(of).find(name);
-    if (ofPrivileges.isPresent()) {
-      return ofPrivileges;
+    Optional<Routine> other = new PgPrivileges(of).find(name).or(() -> new DumpedFunctions(of).find(name));
+    if (other.isPresent()) {
+      return other;
     }
     // All else is in pg_catalog.
     if (name.matches("pg_\\w+_is_visible")) {
@@ -89,7 +89,8 @@ record PgFunctions(PostgresCatalog of) {
                                   CatalogCells.number(cells.getFirst()),
                                   (int) CatalogCells.number(cells.getLast())));
           case "pg_size_pretty" -> unary(Sort.TEXT, PgFunctions::prettySize);
-          case "acldefault" -> strict(Sort.TEXT.array(), _ -> null);
+          // A dump grants whatever a relation, a sequence or a schema has beyond this.
+          case "acldefault" -> unary(Sort.TEXT.array(), kind -> of.dump().isPresent() && "rsn".contains(CatalogCells.text(kind)) ? List.of() : null);
           case "format" -> new Routine(Sort.TEXT, PgFunctions::format);
           case "parse_ident" ->
               unary(Sort.TEXT.array(), text -> Names.split(CatalogCells.text(text)));
@@ -102,7 +103,7 @@ record PgFunctions(PostgresCatalog of) {
                   Sort.TEXT,
                   view ->
                       of.owner(new References(of).cast("regclass").orElseThrow().apply(view))
-                          .map(found -> of.names().definition(found, of.dump()))
+                          .map(this::viewDefinition)
                           .orElse(null));
           case "pg_get_constraintdef" -> unary(Sort.TEXT, this::constraintDefinition);
           case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
@@ -193,9 +194,17 @@ record PgFunctions(PostgresCatalog of) {
     return exact.isEmpty() ? text : exact.getFirst();
   }
 
+  private @Nullable String viewDefinition(Relation view) {
+    Optional<SqlException> refusal = of.dumpRefusal(view, of.indexes());
+    if (refusal.isPresent()) {
+      throw refusal.get();
+    }
+    return of.names().definition(view, of.dump());
+  }
+
   private @Nullable String constraintDefinition(Object oid) {
     return Optional.ofNullable(of.checks().get(CatalogCells.number(oid)))
-        .map(check -> check.text(of.dump()))
+        .map(PostgresCatalog.Check::text)
         .or(() -> of.owner(oid).map(table -> "PRIMARY KEY " + Describing.keyList(table)))
         .orElse(null);
   }
@@ -220,10 +229,8 @@ record PgFunctions(PostgresCatalog of) {
                 .flatMap(of::index)
                 .map(index ->
                     of.dump()
-                        .filter(_ -> column <= 0)
-                        .map(exact ->
-                            exact.index(
-                                index.relation(), typed -> index.statement(of.names(), typed)))
+                        .filter(_ -> column <= 0 && of.dumpRefusal(index.on(), List.of(index)).isEmpty())
+                        .map(exact -> index.exactStatement(exact, of.names()))
                         .orElseGet(() -> index.definition(column, of.names()))))
         .orElse(null);
   }

@@ -1,6 +1,8 @@
 package dev.dunlin.serve.system;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Catalog;
@@ -13,6 +15,7 @@ import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import dev.dunlin.sql.query.SearchPath;
 import dev.dunlin.sql.syntax.Names;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,16 +37,9 @@ public final class PostgresCatalog implements SystemCatalog {
   private @Nullable Namespaces names;
   private @Nullable Map<Long, Check> checks;
 
-  record Check(Relation table, TableOptions.Check rule) {
-    String name() {
-      return rule.name();
-    }
-
-    String text(Optional<PortableSql> dump) {
-      return "CHECK (%s)"
-          .formatted(
-              dump.map(exact -> exact.condition(table, rule))
-                  .orElseGet(() -> PortableSql.writer(table, false).of(rule.condition())));
+  record Check(Relation table, String name, Supplier<String> condition) {
+    String text() {
+      return "CHECK (%s)".formatted(condition.get());
     }
   }
 
@@ -168,13 +164,59 @@ public final class PostgresCatalog implements SystemCatalog {
   Map<Long, Check> checks() {
     if (checks == null) {
       checks = new LinkedHashMap<>();
+      List<IndexListing> indexes = indexes();
       for (Relation table : catalog().relations()) {
-        for (TableOptions.Check check : Describing.checks(table)) {
-          checks.put((long) Integer.MAX_VALUE - checks.size(), new Check(table, check));
+        for (Check check : checksOf(table, indexes)) {
+          checks.put((long) Integer.MAX_VALUE - checks.size(), check);
         }
       }
     }
     return checks;
+  }
+
+  /**
+   * pg_dump reads a table's options and indexes even for a dump of rows, but its checks only if it
+   * writes definitions. So it meets a {@link #dumpRefusal} as one more check.
+   */
+  List<Check> checksOf(Relation table, List<IndexListing> indexes) {
+    List<Check> found = new ArrayList<>();
+    for (TableOptions.Check rule : Describing.checks(table)) {
+      Supplier<String> condition = () ->
+          dump().map(exact -> exact.condition(table, rule))
+              .orElseGet(() -> PortableSql.writer(table, false).of(rule.condition()));
+      found.add(new Check(table, rule.name(), condition));
+    }
+    if (table instanceof Relation.Table) {
+      dumpRefusal(table, indexes).ifPresent(refusal ->
+          found.add(new Check(table, "cannot be dumped", () -> { throw refusal; })));
+    }
+    return found;
+  }
+
+  /** Why a dump cannot state a relation's options, or those of these indexes that are on it. */
+  Optional<SqlException> dumpRefusal(Relation relation, List<IndexListing> indexes) {
+    Optional<PortableSql> dump = dump();
+    if (dump.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> options = Describing.options(relation);
+    if (!options.isEmpty()) {
+      return Optional.of(
+          PortableSql.refusal("the table " + relation.name(), "PostgreSQL has no option " + options.getFirst() + "."));
+    }
+    try {
+      for (IndexListing index : indexes) {
+        if (index.on().id().equals(relation.id())) {
+          var _ = index.exactStatement(dump.get(), names());
+        }
+      }
+      return Optional.empty();
+    } catch (SqlException error) {
+      if (!List.of(SqlState.NOT_SUPPORTED, SqlState.PERMISSION_DENIED).contains(error.state())) {
+        throw error;
+      }
+      return Optional.of(error);
+    }
   }
 
   Backends backends() {
