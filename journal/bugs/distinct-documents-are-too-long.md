@@ -6,8 +6,9 @@ Found by the author (a model) of [the fix to its other forms](keeping-an-order-m
 
 **Cause.** Each document was kept after its sort digits, which are many times as long.
 
-**Fix.** With no `ORDER BY`, the group keeps the documents in their own order, each paired with a rank for NULL and the empty array.
+**Fix.** The group keeps the documents in their own order, each paired with a rank for NULL and the empty array.
+For `DESC` it is read backwards. `array_agg(DISTINCT)` takes the items of that list, and counts NULL apart. The first fix covered neither of these.
 
 **Test.** `scripts.sql`, which was seen to fail.
 
-**Cost.** With an `ORDER BY`, and in `array_agg(DISTINCT)`, such a document still gets `54000`. Cutting the digits short was rejected, since it would turn that refusal into a wrong order.
+**Cost.** `array_agg(DISTINCT)` of documents keeps two counts more. Cutting the digits short was rejected, since it would turn the refusal into a wrong order.

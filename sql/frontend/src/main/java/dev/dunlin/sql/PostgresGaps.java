@@ -51,7 +51,9 @@ final class PostgresGaps {
         yield (SystemNames.isFunction(name) && !SystemNames.isOfPostgres(name))
             || (name.equals("mode") && call.withinGroup() == null)
             || (call.OVER() != null
-                && (call.DISTINCT() != null || call.orderBy() != null || call.withinGroup() != null));
+                && (call.DISTINCT() != null
+                    || call.orderBy() != null
+                    || call.withinGroup() != null));
       }
       default -> false;
     };

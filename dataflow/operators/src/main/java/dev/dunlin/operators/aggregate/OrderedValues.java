@@ -126,23 +126,25 @@ final class OrderedValues implements Picker {
     long[] count = {0};
     String[] previous = {""};
     boolean fits =
-        values.allMatch(call.reading.descending(), (value, weight) -> {
-          String keyed = (String) value;
-          if (call.isDistinct && count[0] > 0 && repeats(previous[0], keyed)) {
-            return true;
-          }
-          previous[0] = keyed;
-          String text =
-              type.equals(Type.JSONB)
-                  ? keyed.substring(keyed.indexOf(' ') + 1, keyed.length() - 1)
-                  : keyed.substring(keyed.indexOf(Reading.KEY_END) + 1);
-          for (long left = call.isDistinct ? 1 : weight; left > 0; left--) {
-            if (Math.max(++count[0], joined.add(text).length()) > Texts.MADE_LENGTH_MAX) {
-              return false;
-            }
-          }
-          return true;
-        });
+        values.allMatch(
+            call.reading.descending(),
+            (value, weight) -> {
+              String keyed = (String) value;
+              if (call.isDistinct && count[0] > 0 && repeats(previous[0], keyed)) {
+                return true;
+              }
+              previous[0] = keyed;
+              String text =
+                  type.equals(Type.JSONB)
+                      ? keyed.substring(keyed.indexOf(' ') + 1, keyed.length() - 1)
+                      : keyed.substring(keyed.indexOf(Reading.KEY_END) + 1);
+              for (long left = call.isDistinct ? 1 : weight; left > 0; left--) {
+                if (Math.max(++count[0], joined.add(text).length()) > Texts.MADE_LENGTH_MAX) {
+                  return false;
+                }
+              }
+              return true;
+            });
     return fits ? joined.toString() : null;
   }
 

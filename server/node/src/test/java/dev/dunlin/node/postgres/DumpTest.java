@@ -156,13 +156,13 @@ class DumpTest {
   }
 
   private void loadInto(Connection postgres) throws Exception {
-      ProcessBuilder load = new ProcessBuilder("psql", "-X", "-q", "-v", "ON_ERROR_STOP=1");
-      load.environment().putAll(PostgresServer.shared().environment(postgres));
-      for (Process each : ProcessBuilder.startPipeline(List.of(dump("--schema-only"), load))) {
-        assertThat(errorsOf(each)).isEmpty();
-      }
-      run(db, ROW);
-      run(postgres, ROW);
+    ProcessBuilder load = new ProcessBuilder("psql", "-X", "-q", "-v", "ON_ERROR_STOP=1");
+    load.environment().putAll(PostgresServer.shared().environment(postgres));
+    for (Process each : ProcessBuilder.startPipeline(List.of(dump("--schema-only"), load))) {
+      assertThat(errorsOf(each)).isEmpty();
+    }
+    run(db, ROW);
+    run(postgres, ROW);
   }
 
   private void define(String statements) throws Exception {
@@ -172,7 +172,9 @@ class DumpTest {
   }
 
   private static ProcessBuilder dump(String option) {
-    return CLUSTER.client("pg_dump", "--username=admin", "--no-owner", option).redirectErrorStream(false);
+    return CLUSTER
+        .client("pg_dump", "--username=admin", "--no-owner", option)
+        .redirectErrorStream(false);
   }
 
   private static String errorsOf(Process process) throws Exception {

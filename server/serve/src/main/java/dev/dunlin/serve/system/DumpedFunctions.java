@@ -47,7 +47,9 @@ record DumpedFunctions(PostgresCatalog of) {
           .set("provolatile", function.view().traits().isVolatile() ? "v" : "s")
           .set("proparallel", "u")
           .set("pronargs", parameters.size())
-          .set("proargtypes", parameters.stream().map(each -> (long) PgType.oidOf(each.type())).toList())
+          .set(
+              "proargtypes",
+              parameters.stream().map(each -> (long) PgType.oidOf(each.type())).toList())
           .set("prorettype", PgType.oidOf(function.result()))
           .set("prosrc", function.view().sql());
     }

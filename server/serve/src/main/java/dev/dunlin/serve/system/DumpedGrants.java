@@ -18,8 +18,10 @@ record DumpedGrants(PostgresCatalog of) {
   @Nullable List<String> onRelation(Relation relation) {
     Access.Rights rights = access().rights(relation.name());
     Map<Long, String> letters = new TreeMap<>();
-    rights.grants().forEach((user, privileges) ->
-        privileges.forEach(each -> letters.merge(user, letter(each), String::concat)));
+    rights
+        .grants()
+        .forEach((user, privileges) ->
+            privileges.forEach(each -> letters.merge(user, letter(each), String::concat)));
     // The catalog names one owner for everything, so the real one gets a grant.
     if (rights.owner() != User.ADMIN.id()) {
       letters.put(rights.owner(), relation instanceof Relation.Table ? "rawdD" : "r");
@@ -30,11 +32,14 @@ record DumpedGrants(PostgresCatalog of) {
   /** In PostgreSQL, an insert needs a right to the sequence too. */
   @Nullable List<String> onSequenceOf(Relation table) {
     Map<Long, String> letters = new TreeMap<>();
-    access().rights(table.name()).grants().forEach((user, privileges) -> {
-      if (privileges.contains(Privilege.INSERT)) {
-        letters.put(user, "U");
-      }
-    });
+    access()
+        .rights(table.name())
+        .grants()
+        .forEach((user, privileges) -> {
+          if (privileges.contains(Privilege.INSERT)) {
+            letters.put(user, "U");
+          }
+        });
     return items(letters, List.of());
   }
 
@@ -69,8 +74,10 @@ record DumpedGrants(PostgresCatalog of) {
         if (id == Access.PUBLIC) {
           items.add(item("", letters));
         } else {
-          access().user(id).ifPresent(user ->
-              items.add(item('"' + user.name().replace("\"", "\"\"") + '"', letters)));
+          access()
+              .user(id)
+              .ifPresent(
+                  user -> items.add(item('"' + user.name().replace("\"", "\"\"") + '"', letters)));
         }
       }
     });

@@ -49,7 +49,8 @@ record PgFunctions(PostgresCatalog of) {
                       .map(of.names()::isVisible)
                       .orElse(true)));
     }
-    Optional<Routine> other = new PgPrivileges(of).find(name).or(() -> new DumpedFunctions(of).find(name));
+    Optional<Routine> other =
+        new PgPrivileges(of).find(name).or(() -> new DumpedFunctions(of).find(name));
     if (other.isPresent()) {
       return other;
     }
@@ -90,7 +91,13 @@ record PgFunctions(PostgresCatalog of) {
                                   (int) CatalogCells.number(cells.getLast())));
           case "pg_size_pretty" -> unary(Sort.TEXT, PgFunctions::prettySize);
           // A dump grants whatever a relation, a sequence or a schema has beyond this.
-          case "acldefault" -> unary(Sort.TEXT.array(), kind -> of.dump().isPresent() && "rsn".contains(CatalogCells.text(kind)) ? List.of() : null);
+          case "acldefault" ->
+              unary(
+                  Sort.TEXT.array(),
+                  kind ->
+                      of.dump().isPresent() && "rsn".contains(CatalogCells.text(kind))
+                          ? List.of()
+                          : null);
           case "format" -> new Routine(Sort.TEXT, PgFunctions::format);
           case "parse_ident" ->
               unary(Sort.TEXT.array(), text -> Names.split(CatalogCells.text(text)));
@@ -229,7 +236,8 @@ record PgFunctions(PostgresCatalog of) {
                 .flatMap(of::index)
                 .map(index ->
                     of.dump()
-                        .filter(_ -> column <= 0 && of.dumpRefusal(index.on(), List.of(index)).isEmpty())
+                        .filter(_ ->
+                            column <= 0 && of.dumpRefusal(index.on(), List.of(index)).isEmpty())
                         .map(exact -> index.exactStatement(exact, of.names()))
                         .orElseGet(() -> index.definition(column, of.names()))))
         .orElse(null);

@@ -28,7 +28,8 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                   rows.add()
                       .set("oid", schema.oid())
                       .set("nspname", schema.name())
-                      .set("nspowner", OWNER_OID).set("nspacl", new DumpedGrants(of).onSchema(schema.name())));
+                      .set("nspowner", OWNER_OID)
+                      .set("nspacl", new DumpedGrants(of).onSchema(schema.name())));
       case "pg_proc" -> new DumpedFunctions(of).fill(rows);
       case "pg_language" -> new DumpedFunctions(of).fillLanguages(rows);
       case "pg_class" -> classes();
@@ -172,7 +173,8 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
               "relhasindex",
               Describing.hasPrimaryKey(relation)
                   || indexes.stream().anyMatch(index -> index.on().id().equals(relation.id())))
-          .set("relchecks", of.checksOf(relation, indexes).size()).set("relacl", new DumpedGrants(of).onRelation(relation))
+          .set("relchecks", of.checksOf(relation, indexes).size())
+          .set("relacl", new DumpedGrants(of).onRelation(relation))
           .set("reloptions", options.isEmpty() ? null : options);
     }
     for (Relation table : of.keyed()) {
@@ -180,7 +182,9 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
           .set("relam", IndexListing.HASH_METHOD_OID);
     }
     SequenceListing.allOf(of.catalog())
-        .forEach(sequence -> addClass(sequence.oid(), sequence.fullName(), "S", 0).set("relacl", new DumpedGrants(of).onSequenceOf(sequence.table())));
+        .forEach(sequence ->
+            addClass(sequence.oid(), sequence.fullName(), "S", 0)
+                .set("relacl", new DumpedGrants(of).onSequenceOf(sequence.table())));
     for (IndexListing index : indexes) {
       addClass(
               Describing.oid(index.relation()), index.relation().name(), "i", index.fields().size())

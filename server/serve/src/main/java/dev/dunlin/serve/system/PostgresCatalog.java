@@ -181,14 +181,23 @@ public final class PostgresCatalog implements SystemCatalog {
   List<Check> checksOf(Relation table, List<IndexListing> indexes) {
     List<Check> found = new ArrayList<>();
     for (TableOptions.Check rule : Describing.checks(table)) {
-      Supplier<String> condition = () ->
-          dump().map(exact -> exact.condition(table, rule))
-              .orElseGet(() -> PortableSql.writer(table, false).of(rule.condition()));
+      Supplier<String> condition =
+          () ->
+              dump()
+                  .map(exact -> exact.condition(table, rule))
+                  .orElseGet(() -> PortableSql.writer(table, false).of(rule.condition()));
       found.add(new Check(table, rule.name(), condition));
     }
     if (table instanceof Relation.Table) {
-      dumpRefusal(table, indexes).ifPresent(refusal ->
-          found.add(new Check(table, "cannot be dumped", () -> { throw refusal; })));
+      dumpRefusal(table, indexes)
+          .ifPresent(refusal ->
+              found.add(
+                  new Check(
+                      table,
+                      "cannot be dumped",
+                      () -> {
+                        throw refusal;
+                      })));
     }
     return found;
   }
@@ -202,7 +211,9 @@ public final class PostgresCatalog implements SystemCatalog {
     List<String> options = Describing.options(relation);
     if (!options.isEmpty()) {
       return Optional.of(
-          PortableSql.refusal("the table " + relation.name(), "PostgreSQL has no option " + options.getFirst() + "."));
+          PortableSql.refusal(
+              "the table " + relation.name(),
+              "PostgreSQL has no option " + options.getFirst() + "."));
     }
     try {
       for (IndexListing index : indexes) {

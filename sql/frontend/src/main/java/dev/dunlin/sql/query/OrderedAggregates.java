@@ -136,13 +136,17 @@ final class OrderedAggregates {
   private Expr arrayOfDistinctDocuments(SortKey order) {
     Expr document = order.value();
     Expr items =
-        apply(JsonSets.ITEMS, distinctDocuments(order, Ops.and(List.of(filter, Ops.isNotNull(document)))));
+        apply(
+            JsonSets.ITEMS,
+            distinctDocuments(order, Ops.and(List.of(filter, Ops.isNotNull(document)))));
     Expr none = new Expr.Literal(Type.JSONB, null);
     return apply(
         Ops.CASE,
         apply(Ops.EQUAL, count(document), count(Ops.TRUE)),
         items,
-        order.nullsFirst() ? apply("array_prepend", none, items) : apply("array_append", items, none));
+        order.nullsFirst()
+            ? apply("array_prepend", none, items)
+            : apply("array_append", items, none));
   }
 
   /** They are sorted as they are, since the digits for that would be many times as long. */
@@ -157,14 +161,15 @@ final class OrderedAggregates {
             apply(Ops.EQUAL, document, new Expr.Literal(Type.JSONB, "[]")),
             Literals.bigint(0),
             Literals.bigint(1));
-    Expr items = symbols.apply(
-        new AggregateCall(
-            AggregateCall.Kind.ORDERED,
-            apply("jsonb_build_array", rank, document),
-            true,
-            condition,
-            Type.TEXT,
-            new Reading(Reading.Form.JOINED, 0, order.descending(), ",")));
+    Expr items =
+        symbols.apply(
+            new AggregateCall(
+                AggregateCall.Kind.ORDERED,
+                apply("jsonb_build_array", rank, document),
+                true,
+                condition,
+                Type.TEXT,
+                new Reading(Reading.Form.JOINED, 0, order.descending(), ",")));
     return enclosed("[]", items, Type.JSONB);
   }
 
