@@ -61,29 +61,28 @@ final class Interests {
         .removeIf(origin -> catalog.isDropped(origin) && catalog.successorOf(origin).isEmpty());
     Watches watches =
         new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>());
-    withSuccessors(catalog)
-        .forEach((relation, audience) -> {
-          if (catalog.isDropped(relation)) {
-            watches.endedFrom().put(relation, audience.firstEpoch());
-            return;
-          }
-          RelationId live = catalog.findByOrigin(relation).orElseThrow().id();
-          int stage = catalog.isTable(live) ? Routes.TABLE_STAGE : plan.stageOf(live);
-          List<NodeId> pushTo =
-              audience.byNode().entrySet().stream()
-                  .filter(wish -> wish.getValue() == Command.Interest.PUSH)
-                  .map(Map.Entry::getKey)
-                  .toList();
-          watches
-              .byRelation()
-              .put(relation, new Watches.Watched(stage, audience.firstEpoch(), pushTo));
-          if (stage != Routes.TABLE_STAGE) {
-            watches.views().add(live);
-          }
-          if (!pushTo.isEmpty()) {
-            watches.feeds().add(Routes.feedOf(stage));
-          }
-        });
+    Map<RelationId, Audience> all = withSuccessors(catalog);
+    SinkRules.tablesToKeep(catalog).forEach((table, epoch) -> keepFrom(epoch, table, all));
+    all.forEach((relation, audience) -> {
+      if (catalog.isDropped(relation)) {
+        watches.endedFrom().put(relation, audience.firstEpoch());
+        return;
+      }
+      RelationId live = catalog.findByOrigin(relation).orElseThrow().id();
+      int stage = catalog.isTable(live) ? Routes.TABLE_STAGE : plan.stageOf(live);
+      List<NodeId> pushTo =
+          audience.byNode().entrySet().stream()
+              .filter(wish -> wish.getValue() == Command.Interest.PUSH)
+              .map(Map.Entry::getKey)
+              .toList();
+      watches.byRelation().put(relation, new Watches.Watched(stage, audience.firstEpoch(), pushTo));
+      if (stage != Routes.TABLE_STAGE) {
+        watches.views().add(live);
+      }
+      if (!pushTo.isEmpty()) {
+        watches.feeds().add(Routes.feedOf(stage));
+      }
+    });
     return watches;
   }
 
@@ -100,12 +99,16 @@ final class Interests {
       QueryVersions versions = catalog.queryVersions(catalog.successorOf(origin).orElseThrow());
       long switched = versions.endOf(origin).orElseThrow();
       if (audience.firstEpoch() <= switched) {
-        all.merge(
-            versions.at(switched).origin(),
-            new Audience(switched, Map.of()),
-            (own, _) -> new Audience(Math.min(own.firstEpoch(), switched), own.byNode()));
+        keepFrom(switched, versions.at(switched).origin(), all);
       }
     });
     return all;
+  }
+
+  private static void keepFrom(long epoch, RelationId relation, Map<RelationId, Audience> all) {
+    all.merge(
+        relation,
+        new Audience(epoch, Map.of()),
+        (own, _) -> new Audience(Math.min(own.firstEpoch(), epoch), own.byNode()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.rules;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
@@ -7,12 +8,16 @@ import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What the catalog does so that sinks go on after an upgrade or a restore. */
 final class SinkRules {
   /**
    * Gateways serve through this skip, and each gives a write its version by the catalog that it
-   * has. So the skip is announced further ahead than a node that serves falls behind.
+   * has. So the skip is announced ahead, by far more than the one epoch that a node which serves
+   * can be behind: no epoch closes until each has the barrier of the one before.
    */
   private static final int SKIP_NOTICE_EPOCHS = 200;
 
@@ -28,6 +33,26 @@ final class SinkRules {
                 .map(each -> followsEachChange(each, catalog) ? each.with(mark) : each)
                 .toList(),
             catalog.connectors().lastId()));
+  }
+
+  /**
+   * The tables under the views of marked sinks, each with the epoch of the upgrade. Their changes
+   * since then tell whether a row can have come and gone during the rebuild.
+   */
+  static Map<RelationId, Long> tablesToKeep(CatalogVersion catalog) {
+    Map<RelationId, Long> epochs = new TreeMap<>();
+    for (Connector sink : catalog.connectors().all()) {
+      String upgradedAt = sink.option(Option.UPGRADED_AT).orElse(null);
+      if (upgradedAt != null) {
+        long epoch = catalog.numbering().firstEpochFrom(Long.parseLong(upgradedAt));
+        Set<RelationId> inputs = new TreeSet<>();
+        catalog.find(sink.relation()).ifPresent(view -> catalog.addWithInputs(view.id(), inputs));
+        inputs.stream()
+            .filter(input -> catalog.find(input).orElse(null) instanceof Relation.Table)
+            .forEach(table -> epochs.put(table, epoch));
+      }
+    }
+    return epochs;
   }
 
   private static boolean followsEachChange(Connector sink, CatalogVersion catalog) {

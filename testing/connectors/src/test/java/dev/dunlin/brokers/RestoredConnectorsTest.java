@@ -97,11 +97,13 @@ class RestoredConnectorsTest {
   void sinksOfEventsPassAGapOnlyOnceItIsAccepted(Rig rig) throws Exception {
     rig.createTopic("saved_alerts", 1);
     try (SinkMigrationsTest.Hook hook = new SinkMigrationsTest.Hook();
+        SinkMigrationsTest.Hook other = new SinkMigrationsTest.Hook();
         SinkReader reader = new SinkReader(rig, "saved_alerts", "read_committed")) {
       LocalCluster original = start("original", 1);
       sql(original, "CREATE TABLE alerts (id INT PRIMARY KEY)");
       String sink = "CREATE SINK %s FROM alerts WITH (%s, snapshot = 'false', paused = 'true')";
       sql(original, sink.formatted("pager", "url = '" + hook.url() + "'"));
+      sql(original, sink.formatted("other", "url = '" + other.url() + "'"));
       sql(original, sink.formatted("topic", rig.options("saved_alerts")));
       sql(original, "INSERT INTO alerts VALUES (1), (2)");
       sql(original, "DELETE FROM alerts WHERE id = 1");
@@ -120,6 +122,8 @@ class RestoredConnectorsTest {
         Rig.await(() -> sql(restored, state), List.of("stalled|t"));
         sql(restored, "ALTER SINK %s SET (accept_gap = 'true')".formatted(name));
       }
+      sql(restored, "ALTER SINK other SET (paused = 'false', accept_gap = 'true')");
+      awaitIds(other, "id=2");
       Rig.await(reader::rows, List.of("2"));
       awaitIds(hook, "id=2");
     }

@@ -370,6 +370,54 @@ class SinkMigrationsTest {
   }
 
   @Test
+  void anIdleWebhookFollowsAChangeOfTypeOfNullsAndDefaults(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_nulls");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 0), (2, NULL)");
+    String retype =
+        "BEGIN; ALTER TABLE @ ADD x %s; UPDATE @ SET x = n, fills = fills + 1; ALTER TABLE @ DROP n; ALTER TABLE @ RENAME x TO n; COMMIT";
+    pair.here("ALTER TABLE @ ADD fills INT DEFAULT 0");
+    try (Hook hook = new Hook()) {
+      createWebhookOfEvents("@", pair, hook);
+      Callable<Collection<String>> rows = () -> hook.rows(List.of("id"));
+      pair.here(retype.formatted("BIGINT"));
+      awaitEqual("webhook", rows, List.of("id=1|fills=1|n=0", "id=2|fills=1|n=null"));
+      String version = pair.here("UPDATE @ SET fills = 2 RETURNING _version").getFirst();
+      rig.awaitRows(
+          "SELECT last_version >= %s FROM dunlin.sinks WHERE name = 'm_nulls_w'".formatted(version),
+          "t");
+      pair.here(retype.formatted("NUMERIC(5, 1) DEFAULT 0"));
+      awaitEqual("webhook", rows, List.of("id=1|fills=3|n=0.0", "id=2|fills=3|n=null"));
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
+  void aWebhookThatRefusesALargeRequestGetsFewerVersionsInEach(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_limit");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, note TEXT)");
+    try (Hook hook = new Hook()) {
+      hook.bytesMax = 1_000;
+      hook.isDown = true;
+      createWebhookOfEvents("@", pair, hook);
+      for (int id = 1; id <= 5; id++) {
+        pair.here("INSERT INTO @ VALUES (%d, repeat('x', 600))".formatted(id));
+        assertThat(pair.here("SELECT id FROM @")).hasSize(id);
+      }
+      hook.isDown = false;
+      Rig.await(() -> hook.rows(List.of("id")).size(), 5);
+
+      // One version cannot be cut, so only its operator can get the sink past it.
+      pair.here("DELETE FROM @ WHERE id > 1");
+      pair.awaitSink("@_w", "stalled", "413%accept_gap");
+      pair.here("ALTER SINK @_w SET (accept_gap = 'true')");
+      Rig.await(() -> hook.rows(List.of("id")).size(), 1);
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
   void aWebhookThatOftenFailsEndsItsBacklogAcrossANewColumn(Rig rig) throws Exception {
     Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_limited");
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, note TEXT)");
@@ -454,6 +502,7 @@ class SinkMigrationsTest {
   static final class Hook implements AutoCloseable {
     final List<JsonNode> bodies = new CopyOnWriteArrayList<>();
     volatile boolean isDown;
+    volatile int bytesMax = Integer.MAX_VALUE;
     volatile int failsEvery = Integer.MAX_VALUE;
     private final AtomicInteger requests = new AtomicInteger();
     private final HttpServer server =
@@ -464,7 +513,12 @@ class SinkMigrationsTest {
           "/",
           exchange -> {
             try (exchange) {
-              JsonNode body = JSON.readTree(exchange.getRequestBody().readAllBytes());
+              byte[] bytes = exchange.getRequestBody().readAllBytes();
+              if (bytes.length > bytesMax) {
+                exchange.sendResponseHeaders(413, -1);
+                return;
+              }
+              JsonNode body = JSON.readTree(bytes);
               boolean fails = isDown || requests.incrementAndGet() % failsEvery == 0;
               exchange.sendResponseHeaders(!fails && bodies.add(body) ? 204 : 503, -1);
             }

@@ -304,17 +304,72 @@ class SinkTest {
       Rig.await(reader::rows, List.of("1"));
       rig.awaitRows("SELECT last_version > 0 FROM dunlin.sinks WHERE name = 'ungrouped'", "t");
       rig.sql("ALTER SINK ungrouped SET (paused = 'true')");
-      List<String> groups =
-          rig.admin.listGroups().all().get().stream()
-              .map(group -> group.groupId())
-              .filter(id -> id.endsWith("-ungrouped"))
-              .toList();
-      rig.admin.deleteConsumerGroups(groups).all().get();
+      deleteGroupOf("ungrouped", rig);
       rig.sql("ALTER SINK ungrouped SET (paused = 'false')");
       rig.sql("INSERT INTO ungrouped VALUES (2)");
       Rig.await(reader::rows, List.of("1", "2"));
       assertThat(reader.repeats).isZero();
     }
+  }
+
+  @Test
+  void aSinkWithNoSnapshotMissesNothingOnceItsGroupIsDeleted(Rig rig) throws Exception {
+    rig.createTopic("forgot", 1);
+    rig.sql("CREATE TABLE forgot (id INT PRIMARY KEY)");
+    rig.sql(
+        "CREATE SINK forgot FROM forgot WITH (%s, key = 'id', snapshot = 'false')"
+            .formatted(rig.options("forgot")));
+    try (SinkReader reader = new SinkReader(rig, "forgot", "read_committed")) {
+      rig.sql("INSERT INTO forgot VALUES (1)");
+      rig.awaitRows("SELECT last_version > 0 FROM dunlin.sinks WHERE name = 'forgot'", "t");
+      rig.sql("ALTER SINK forgot SET (paused = 'true')");
+      // A writer that has yet to stop delivers nothing after this.
+      rig.sql("ALTER TABLE forgot ADD n INT");
+      rig.sql("INSERT INTO forgot VALUES (2)");
+      assertThat(rig.sql("TABLE forgot")).hasSize(2);
+      rig.sql("DELETE FROM forgot WHERE id = 2");
+      deleteGroupOf("forgot", rig);
+      rig.sql("ALTER SINK forgot SET (paused = 'false')");
+      Rig.await(() -> opsOf(reader).contains("reset"), true);
+      assertThat(opsOf(reader)).startsWith("insert", "insert", "delete", "reset");
+    }
+  }
+
+  @Test
+  void aSinkWithNoSnapshotSkipsNothingForAnOversizedRow(Rig rig) throws Exception {
+    rig.createTopic("clogged", 1, Map.of("max.message.bytes", "50000"));
+    rig.sql("CREATE TABLE clogged (id INT PRIMARY KEY, note TEXT)");
+    rig.sql(
+        "CREATE SINK clogged FROM clogged WITH (%s, snapshot = 'false')"
+            .formatted(rig.options("clogged")));
+    String ofSink = " FROM dunlin.sinks WHERE name = 'clogged'";
+    try (SinkReader reader = new SinkReader(rig, "clogged", "read_committed")) {
+      rig.sql("INSERT INTO clogged VALUES (1, %s), (2, 'a'), (3, 'b')".formatted(NOISE));
+      rig.awaitRows("SELECT state" + ofSink, "stalled");
+      rig.sql("DELETE FROM clogged WHERE id < 3");
+      // The second of these tries has begun after the delete.
+      for (int tries = 0; tries < 2; tries++) {
+        List<String> last = rig.sql("SELECT reported_at" + ofSink);
+        Rig.await(() -> rig.sql("SELECT reported_at" + ofSink).equals(last), false);
+      }
+      assertThat(rig.sql("SELECT state" + ofSink)).containsExactly("stalled");
+      rig.sql("ALTER SINK clogged SET (accept_gap = 'true')");
+      Rig.await(reader::rows, List.of("3|b"));
+    }
+  }
+
+  private static List<String> opsOf(SinkReader reader) {
+    var _ = reader.poll();
+    return reader.changes.stream().map(SinkReader.Change::op).toList();
+  }
+
+  private static void deleteGroupOf(String sink, Rig rig) throws Exception {
+    List<String> groups =
+        rig.admin.listGroups().all().get().stream()
+            .map(GroupListing::groupId)
+            .filter(id -> id.endsWith("-" + sink))
+            .toList();
+    rig.admin.deleteConsumerGroups(groups).all().get();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -371,6 +372,40 @@ class SubscriptionTest {
   }
 
   @Test
+  void asAStalledStandbyItHoldsUpNoCommitAndLosesNone() throws Exception {
+    pair = new Subscribed(PostgresServer.separate(), cluster, pair.named("@"));
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY)");
+    pair.subscribe("@");
+    pair.awaitState("running", "");
+    pair.there("ALTER TABLE @ ADD x int; INSERT INTO @ VALUES (1, 1)");
+    pair.awaitState("stalled", "");
+    setStandbys("*");
+    FutureTask<?> write = new FutureTask<>(() -> pair.there("INSERT INTO @ VALUES (2, 2)"));
+    Thread.startVirtualThread(write);
+    Rig.await(write::state, Future.State.SUCCESS);
+    pair.here("ALTER TABLE @ ADD x int");
+    pair.awaitSame("TABLE @ ORDER BY 1");
+  }
+
+  @Test
+  void aSilentDatabaseShowsAsAStallBeforeItsConnectionIsGivenUp() throws Exception {
+    pair.there("CREATE TABLE @ (id int PRIMARY KEY)");
+    pair.subscribe("@");
+    pair.awaitState("running", "");
+    String sender =
+        pair.there(
+                "SELECT active_pid FROM pg_replication_slots WHERE NOT temporary AND database = current_database()")
+            .getFirst();
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + sender).start().waitFor()).isZero();
+    try {
+      pair.awaitState("stalled", "has long been waiting");
+    } finally {
+      new ProcessBuilder("sh", "-c", "kill -CONT " + sender).start().waitFor();
+    }
+    pair.awaitState("running", "");
+  }
+
+  @Test
   void aTableThatWasAPartitionForAWhileStallsIt() throws Exception {
     pair.there(
         "CREATE TABLE @ (id int PRIMARY KEY, n int); INSERT INTO @ VALUES (1, 1), (11, 1); CREATE PUBLICATION p FOR ALL TABLES WITH (publish_via_partition_root)");
@@ -609,6 +644,19 @@ class SubscriptionTest {
       Rig.rows(open, "COMMIT");
     }
     statements.getFirst().get();
+  }
+
+  @Test
+  void aStatementThatIsNotLoggedLeavesNoSlot() throws Exception {
+    pair.here("CREATE TABLE @_other (id int)");
+    createWhileATransactionIsOpen(
+        1,
+        () ->
+            pair.here(
+                "CREATE SINK @_s FROM @_other WITH (url = 'http://%s/', paused = 'true')"
+                    .formatted(cluster.addresses().getFirst())));
+    pair.here("DROP SINK @_s");
+    awaitSlots(0);
   }
 
   @Test

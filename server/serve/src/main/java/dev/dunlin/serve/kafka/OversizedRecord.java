@@ -4,6 +4,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.sink.SinkStatements;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,7 +40,10 @@ final class OversizedRecord {
     };
   }
 
-  /** Whether it comes after the version {@code written}, and a later change has its key. */
+  /**
+   * Whether it comes after the version {@code written}, a later change has its key, and the sink
+   * may skip the changes in between.
+   */
   boolean isOutdated(long written, Shift shift, Relation relation, SinkEncoding encoding) {
     long after;
     byte[] wanted;
@@ -47,7 +51,7 @@ final class OversizedRecord {
       after = version;
       wanted = key;
     }
-    if (after <= written) {
+    if (after <= written || !SinkStatements.maySkip(shift.connector, written)) {
       return false;
     }
     long newest = shift.database.status().version();

@@ -66,6 +66,10 @@ final class ProgressReports {
     return reporting;
   }
 
+  synchronized void noteWork() {
+    silentLooks = 0;
+  }
+
   /** Speaks for a reader that is blocked, and so cannot say that it is. */
   synchronized void watch() {
     if (++silentLooks >= SILENT_LOOKS_MAX

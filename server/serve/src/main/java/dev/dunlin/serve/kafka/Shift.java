@@ -15,9 +15,11 @@ import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.sink.PostgresSink;
+import dev.dunlin.serve.sink.RequestLimit;
 import dev.dunlin.serve.sink.SinkHost;
 import dev.dunlin.serve.sink.SinkLayout;
 import dev.dunlin.serve.sink.SinkStart;
+import dev.dunlin.serve.sink.UpgradeGap;
 import dev.dunlin.serve.sink.WebhookSink;
 import dev.dunlin.serve.subscription.ReaderHost;
 import dev.dunlin.serve.subscription.SubscriptionDatabase;
@@ -33,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +68,18 @@ final class Shift implements ReaderHost, SinkHost {
 
   final Standstill standstill = new Standstill();
 
+  private final RequestLimit requestLimit = new RequestLimit();
   private final ClientMemory memory;
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private final Map<Integer, Progress> progress = new ConcurrentSkipListMap<>();
   private final ProgressReports reports;
+
+  /**
+   * Since the host's last look. A sink or a subscription may rightly report nothing for minutes, so
+   * it counts as blocked only while it does not come to {@link #checkRunning} either.
+   */
+  private final AtomicBoolean hasWorked = new AtomicBoolean();
+
   private long pauseMillis;
   private long nextPauseMillisMin;
   private String trouble = "";
@@ -155,9 +166,8 @@ final class Shift implements ReaderHost, SinkHost {
     reached(0, Position.of(version), versionsSince(version));
     if (endsStall) {
       var _ = reports.send();
-    } else {
-      report();
     }
+    report();
   }
 
   @Override
@@ -203,6 +213,12 @@ final class Shift implements ReaderHost, SinkHost {
     if (stopped.isDone()) {
       throw new CancellationException();
     }
+    noteWork();
+  }
+
+  @Override
+  public void noteWork() {
+    hasWorked.lazySet(true);
   }
 
   void pause(long millis) {
@@ -213,10 +229,17 @@ final class Shift implements ReaderHost, SinkHost {
   /** A node that is closed answers nothing, so no wait may outlast the shift. */
   @Override
   public <T> T await(Future<T> future) {
+    noteWork();
     while (!Outcomes.await(future, ProgressReports.REPORT_MILLIS)) {
       checkRunning();
     }
     return Outcomes.of(future);
+  }
+
+  @Override
+  public <T> T awaitDatabase(Future<T> future) {
+    while (!Outcomes.await(future, ProgressReports.REPORT_MILLIS) && !stopped.isDone()) {}
+    return await(future);
   }
 
   /** The rows of a query, with every write that has been saved. */
@@ -347,6 +370,12 @@ final class Shift implements ReaderHost, SinkHost {
    * Saves the progress now and then, and does not wait: all that an old one costs is reading again.
    */
   void report() {
+    if (UpgradeGap.isPassed(this)) {
+      // The next writer must find this position, since the gap is no longer accepted.
+      reportNow();
+      alter(UpgradeGap.SETTLED);
+      throw new SinkLayout.Changed();
+    }
     reports.sendIfDue();
   }
 
@@ -361,9 +390,10 @@ final class Shift implements ReaderHost, SinkHost {
 
   /** The host calls at each of its looks. */
   void watch() {
-    if (isSource()) {
-      unlessShardless(reports::watch);
+    if (hasWorked.getAndSet(false) && !isSource()) {
+      reports.noteWork();
     }
+    unlessShardless(reports::watch);
   }
 
   private boolean isSource() {
@@ -442,7 +472,7 @@ final class Shift implements ReaderHost, SinkHost {
         switch (Destination.of(connector.options())) {
           case KAFKA -> SinkWriter.run(this);
           case POSTGRESQL -> PostgresSink.run(this);
-          case WEBHOOK -> WebhookSink.run(this);
+          case WEBHOOK -> WebhookSink.run(this, requestLimit);
         }
       }
       case SUBSCRIPTION -> SubscriptionReader.run(this);

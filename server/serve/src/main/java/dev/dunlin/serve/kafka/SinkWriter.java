@@ -14,6 +14,7 @@ import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.sink.SinkFeed;
 import dev.dunlin.serve.sink.SinkLayout;
 import dev.dunlin.serve.sink.SinkStatements;
+import dev.dunlin.serve.sink.UpgradeGap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,9 @@ final class SinkWriter {
     try (TopicKeys old = new TopicKeys(shift)) {
       if (SinkRecords.areEvents(shift.connector)) {
         IntStream.range(0, shape.partitions()).forEach(old.incomplete()::add);
+        if (start > 0 && bookmark.layout().isEmpty()) {
+          old.readCommittedVersion(topic, shape.partitions());
+        }
       } else {
         old.read(topic, shape.partitions());
         old.checkAllBeginWith(encoding.keyPrefix());
@@ -211,13 +215,10 @@ final class SinkWriter {
       SinkRecords records =
           new SinkRecords(
               shift.connector, relation, encoding, partitionCount, new StandingErrors());
-      if (!bookmark.layout().isEmpty()
-          && lost.isEmpty()
-          && followFromSwitch(bookmark.version(), records, old)) {
+      long written = lastWritten(bookmark, old);
+      if (followFromSwitch(written, records, old)) {
         return;
       }
-      // Changes that the topic may have already are not written again.
-      boolean owesChanges = !isSameLayout && !bookmark.layout().isEmpty() && lost.isEmpty();
       SinkRecords missed =
           new SinkRecords(
               shift.connector,
@@ -229,15 +230,28 @@ final class SinkWriter {
       try (Subscription subscription =
           LiveColumns.of(
               relation,
-              shift.database.subscribe(
-                  relation, OptionalLong.empty(), true, bookmark.version() + 2))) {
+              shift.database.subscribe(relation, OptionalLong.empty(), true, written + 2))) {
         Changes first = take(subscription.next());
-        if (owesChanges) {
-          writeMissed(bookmark.version(), first.version(), missed, old);
-        }
+        UpgradeGap.check(first.version(), relation, shift);
+        writeMissed(written, first.version(), missed, old);
         writeAfter(writeSnapshot(first, subscription, records, old), subscription, records);
       }
     }
+  }
+
+  /**
+   * A sink that wants each change owes those after this version. If its bookmark is lost or in
+   * doubt, the topic's records tell. Those of a later version than this cluster's are another's.
+   */
+  private long lastWritten(Bookmark bookmark, TopicKeys old) {
+    long start = SinkStatements.startVersion(shift.connector);
+    if (start == 0 || !bookmark.layout().isEmpty()) {
+      return bookmark.version();
+    }
+    long newest = shift.database.status().version();
+    long inTopic = old.committedVersion() <= newest ? old.committedVersion() : 0;
+    return Math.max(
+        Math.max(start, bookmark.version()), Math.max(shift.reportedVersion(), inTopic));
   }
 
   /**
@@ -403,6 +417,7 @@ final class SinkWriter {
     Future<?> sent =
         producer.send(
             record, shift.oversized.onRefusal(version, record.key(), tail.onWritten(version)));
+    shift.noteWork();
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {
       Outcomes.of(sent);

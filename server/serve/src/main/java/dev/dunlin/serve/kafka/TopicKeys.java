@@ -50,7 +50,7 @@ final class TopicKeys implements AutoCloseable {
         partitionCount,
         "read_committed",
         record -> {
-          committedVersion = Math.max(committedVersion, versionOf(record));
+          noteCommitted(record);
           take(record);
         });
     scan(
@@ -62,6 +62,15 @@ final class TopicKeys implements AutoCloseable {
             take(record);
           }
         });
+  }
+
+  /** In place of {@link #read}, if the keys are not wanted. */
+  void readCommittedVersion(Topic topic, int partitionCount) {
+    scan(topic, partitionCount, "read_committed", this::noteCommitted);
+  }
+
+  private void noteCommitted(ConsumerRecord<byte[], byte[]> record) {
+    committedVersion = Math.max(committedVersion, versionOf(record));
   }
 
   private void scan(

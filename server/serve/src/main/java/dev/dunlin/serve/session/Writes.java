@@ -79,8 +79,15 @@ record Writes(Session session, Reads reads) {
 
   Result define(Definition bound) throws IOException {
     session.transaction().checkWritable(tag(bound));
-    Definition definition =
-        bound instanceof Definition.ChangeConnector(ConnectorChange change) ? tried(change) : bound;
+    if (bound instanceof Definition.ChangeConnector(ConnectorChange change)) {
+      return change.kind() == Connector.Kind.SUBSCRIPTION
+          ? changeSubscription(change)
+          : submit(tried(change));
+    }
+    return submit(bound);
+  }
+
+  private Result submit(Definition definition) throws IOException {
     SinkSwitches.awaitBefore(definition, session.database(), Waiter::outcome);
     DeferredDefinitions definitions = session.deferred().definitions();
     if (!session.deferred().isDeferring()) {
@@ -109,20 +116,27 @@ record Writes(Session session, Reads reads) {
   }
 
   /** The engine checks the author too, but only after this node has connected out. */
-  private Definition tried(ConnectorChange change) {
+  private Catalog catalogForConnector() {
     Catalog catalog = session.deferred().visible(Catalogs.confirmed(session.database()));
     session.principal().checkAdministers("to change a source or sink");
-    if (change.kind() == Connector.Kind.SUBSCRIPTION) {
-      if (session.deferred().isDeferring()) {
-        throw new SqlException("25001", change.tag() + " cannot run inside a transaction block")
-            .withDetail(
-                "Send it alone. No rollback could undo what it does to a replication slot.");
-      }
-      return new Definition.ChangeConnector(
-          new SubscriptionStatements(
-                  session.database(), catalog, session.principal().id(), Waiter::outcome)
-              .prepare(change));
+    return catalog;
+  }
+
+  private Result changeSubscription(ConnectorChange change) throws IOException {
+    Catalog catalog = catalogForConnector();
+    if (session.deferred().isDeferring()) {
+      throw new SqlException("25001", change.tag() + " cannot run inside a transaction block")
+          .withDetail("Send it alone. No rollback could undo what it does to a replication slot.");
     }
+    try (SubscriptionStatements statements =
+        new SubscriptionStatements(
+            session.database(), catalog, session.principal().id(), Waiter::outcome)) {
+      return submit(new Definition.ChangeConnector(statements.prepare(change)));
+    }
+  }
+
+  private Definition tried(ConnectorChange change) {
+    Catalog catalog = catalogForConnector();
     return new Definition.ChangeConnector(
         SinkStatements.withStart(
             Preflight.check(change, catalog), session.database(), catalog, Waiter::outcome));

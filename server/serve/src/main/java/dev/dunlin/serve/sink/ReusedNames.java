@@ -5,13 +5,17 @@ import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
+import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,19 +44,20 @@ final class ReusedNames {
     live = DroppedColumns.livePlaces(table.fields());
   }
 
-  /** False if these changes, or earlier ones of their rows, cannot be sent. */
+  /**
+   * False if these changes, or earlier ones of their rows, cannot be sent. They have all columns.
+   */
   boolean fit(Changes changes) {
     if (changes.rows().isEmpty()) {
       return true;
     }
     boolean hasReusedName = false;
     for (ColumnHistory.Former former : history.former()) {
-      for (int c = 0; c < live.size(); c++) {
-        int place = live.get(c);
+      for (int place : live) {
         if (place != former.place() && table.fields().get(place).name().equals(former.name())) {
           boolean succeeds =
               place > former.place() || table.fields().get(former.place()).isDropped();
-          if (!succeeds || !isFilled(place, changes.rows(), c)) {
+          if (!succeeds || !isFilled(place, changes.rows())) {
             return false;
           }
           hasReusedName = true;
@@ -73,17 +78,35 @@ final class ReusedNames {
       return changes.version() == lastVersion;
     }
     lastVersion = changes.version();
-    List<Column> key =
-        table.primaryKey().stream().map(c -> changes.rows().column(live.indexOf(c))).toList();
+    List<Column> key = table.primaryKey().stream().map(changes.rows()::column).toList();
     return LongStream.of(Hashing.hash(key, changes.rows().size())).allMatch(keyHashes::add);
   }
 
-  private boolean isFilled(int place, Batch rows, int column) {
+  /** A cell that still has the column's first value counts if the old column says the same. */
+  private boolean isFilled(int place, Batch rows) {
     List<Expr.Literal> fills = table.options().fills();
     int added = place - (table.fields().size() - fills.size());
-    Column cells = rows.column(column);
+    int old =
+        history.former().stream()
+            .filter(former -> former.name().equals(table.fields().get(place).name()))
+            .mapToInt(ColumnHistory.Former::place)
+            .filter(other -> other != place)
+            .max()
+            .orElseThrow();
     return added >= 0
         && IntStream.range(0, rows.size())
-            .noneMatch(row -> Objects.equals(cells.cell(row), fills.get(added).cell()));
+            .filter(row -> Objects.equals(rows.column(place).cell(row), fills.get(added).cell()))
+            .allMatch(row -> valueOf(old, rows, row).equals(valueOf(place, rows, row)));
+  }
+
+  /** In a form that does not depend on the type of a number. */
+  private Optional<String> valueOf(int place, Batch rows, int row) {
+    Type type = table.fields().get(place).type();
+    return Optional.ofNullable(rows.column(place).cell(row))
+        .map(cell -> TextFormat.format(type, cell, ZoneOffset.UTC))
+        .map(text ->
+            type.kind() == Type.Kind.NUMERIC && text.contains(".")
+                ? text.replaceFirst("\\.?0*$", "")
+                : text);
   }
 }

@@ -101,14 +101,22 @@ public final class SinkFeed implements AutoCloseable {
   }
 
   private static boolean allFit(long after, long last, ReusedNames names, SinkHost host) {
-    try (SinkFeed early = resumed(after, names.table, host).orElse(null)) {
-      while (early != null && early.nextVersion() <= last) {
-        if (!names.fit(early.take())) {
+    // A feed would hide the columns that have been dropped.
+    try (Subscription early =
+        host.database().subscribe(names.table, OptionalLong.of(after), false, 0)) {
+      for (Changes changes = host.await(early.next());
+          changes.version() <= last;
+          changes = host.await(early.next())) {
+        if (!names.fit(changes)) {
           return false;
         }
       }
-      return true;
+    } catch (SqlException error) {
+      if (!SinkStatements.needsSnapshot(error, host, names.table, after)) {
+        throw error;
+      }
     }
+    return true;
   }
 
   /** It begins with the snapshot of {@link SinkStatements#owedSwitch}, if there is one. */
@@ -223,6 +231,9 @@ public final class SinkFeed implements AutoCloseable {
   public Changes take() {
     version = nextVersion();
     SinkLayout.check(host.connector(), stored, host.database().catalog());
+    if (isAtSnapshot && isComplete) {
+      UpgradeGap.check(version, stored, host);
+    }
     Changes changes = next.resultNow();
     next = subscription.next();
     isComplete = changes.complete();

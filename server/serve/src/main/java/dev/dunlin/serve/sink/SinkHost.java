@@ -19,6 +19,12 @@ public interface SinkHost {
   <T> T await(Future<T> future);
 
   /**
+   * A writer shows as stalled if it has long called neither this nor the two above. Any thread may
+   * call.
+   */
+  void noteWork();
+
+  /**
    * The last version that any writer has reported, or 0. Later ones may have been delivered too.
    */
   long reportedVersion();

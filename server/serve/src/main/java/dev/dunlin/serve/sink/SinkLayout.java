@@ -20,7 +20,7 @@ public final class SinkLayout {
   public static final class Changed extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Changed() {
+    public Changed() {
       super(null, null, false, false);
     }
   }

@@ -16,14 +16,7 @@ public final class SinkStart {
     if (!host.database().catalog().connectors().all().contains(sink)) {
       return false;
     }
-    String upgradedAt = sink.option(Option.UPGRADED_AT).orElse(null);
-    if (upgradedAt != null) {
-      // The rebuilt view may have other rows, so even a sink that has every change needs a
-      // snapshot.
-      host.alter(
-          host.wasKeepingUp()
-              ? Map.of(Option.UPGRADED_AT, "", Option.ACCEPT_GAP, upgradedAt)
-              : Map.of(Option.UPGRADED_AT, ""));
+    if (!UpgradeGap.prepare(host)) {
       return false;
     }
     if (isYetToTakeOver(sink)) {

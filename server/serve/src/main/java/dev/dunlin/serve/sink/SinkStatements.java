@@ -100,7 +100,8 @@ public final class SinkStatements {
         : switchRightAfter(after, relation, host);
   }
 
-  private static boolean maySkip(Connector sink, long after) {
+  /** Whether a snapshot may take the place of the changes after this version. */
+  public static boolean maySkip(Connector sink, long after) {
     return startVersion(sink) == 0
         || after <= sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L);
   }
@@ -135,20 +136,23 @@ public final class SinkStatements {
           new SqlException(
               error.state(), "the changes after version %d are no longer kept".formatted(after)));
     }
-    return List.of(
-            SqlState.VERSION_TOO_OLD,
-            SqlState.DATATYPE_MISMATCH,
-            SqlState.SUSPENDED,
-            SqlState.LIMIT_EXCEEDED)
-        .contains(error.state());
+    if (List.of(SqlState.SUSPENDED, SqlState.LIMIT_EXCEEDED).contains(error.state())) {
+      checkMaySkip(host.connector(), after, error);
+      return true;
+    }
+    return isGap || error.state().equals(SqlState.DATATYPE_MISMATCH);
   }
 
   /** Throws the reason, with advice, unless the sink may go on from a snapshot by itself. */
   static void checkMaySkip(Connector sink, long after, SqlException reason) {
     if (!maySkip(sink, after)) {
-      throw reason.withDetail(
-          "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
-              .formatted(Names.quoteIfNeeded(sink.name())));
+      throw withGapAdvice(reason, sink);
     }
+  }
+
+  static SqlException withGapAdvice(SqlException reason, Connector sink) {
+    return reason.withDetail(
+        "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
+            .formatted(Names.quoteIfNeeded(sink.name())));
   }
 }

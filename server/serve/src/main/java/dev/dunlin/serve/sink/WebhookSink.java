@@ -44,6 +44,7 @@ public final class WebhookSink {
   private static final Duration ANSWER_WAIT = Duration.ofSeconds(30);
   private static final int BYTES_PER_SECOND_MIN = 100_000;
   private static final int SILENT_SECONDS_USUAL_MAX = 5;
+  private static final int TOO_LARGE = 413;
 
   /** The JDK's client refuses a 204 that announces a body, and gives the status only so. */
   private static final String ANSWERED_204 = "with 204 response";
@@ -51,8 +52,10 @@ public final class WebhookSink {
   private final SinkHost host;
   private final SinkFeed feed;
   private final HttpClient client;
+  private final RequestLimit limit;
 
-  private WebhookSink(SinkHost host, SinkFeed feed, HttpClient client) {
+  private WebhookSink(SinkHost host, SinkFeed feed, HttpClient client, RequestLimit limit) {
+    this.limit = limit;
     this.host = host;
     this.feed = feed;
     this.client = client;
@@ -66,7 +69,7 @@ public final class WebhookSink {
   }
 
   /** Ends by throwing, or if it is to be called again. */
-  public static void run(SinkHost host) {
+  public static void run(SinkHost host, RequestLimit limit) {
     Connector sink = host.connector();
     Catalog catalog = host.database().catalog();
     Relation relation = ConnectorTables.relationOf(sink, catalog);
@@ -96,12 +99,16 @@ public final class WebhookSink {
     HttpClient client = clientOf(sink);
     try (SinkFeed atSwitch = SinkFeed.atSwitch(after, relation, host).orElse(null)) {
       if (atSwitch != null) {
-        new WebhookSink(host, atSwitch, client).follow();
+        new WebhookSink(host, atSwitch, client, limit).follow();
+      } else if (limit.isToSkip(after, sink)) {
+        try (SinkFeed feed = SinkFeed.snapshot(saved.since(), relation, host)) {
+          new WebhookSink(host, feed, client, limit).follow();
+        }
       } else if (after < saved.since()) {
-        followFromSnapshot(host, relation, after, saved, client);
+        followFromSnapshot(host, relation, after, saved, client, limit);
       } else {
         try (SinkFeed feed = SinkFeed.after(after, relation, host)) {
-          new WebhookSink(host, feed, client).follow();
+          new WebhookSink(host, feed, client, limit).follow();
         }
       }
     } finally {
@@ -110,18 +117,25 @@ public final class WebhookSink {
   }
 
   private static void followFromSnapshot(
-      SinkHost host, Relation relation, long after, WebhookLayout layout, HttpClient client) {
+      SinkHost host,
+      Relation relation,
+      long after,
+      WebhookLayout layout,
+      HttpClient client,
+      RequestLimit limit) {
     try (SinkFeed feed = SinkFeed.snapshot(layout.since(), relation, host)) {
       long end = feed.nextVersion();
+      UpgradeGap.check(end, relation, host);
       try (SinkFeed missed =
           SinkFeed.missed(after, relation, host)
               .or(() -> SinkFeed.missed(layout.since() - 1, relation, host))
               .orElse(null)) {
-        if (missed != null && !new WebhookSink(host, missed, client).deliverBefore(end, layout)) {
+        if (missed != null
+            && !new WebhookSink(host, missed, client, limit).deliverBefore(end, layout)) {
           return;
         }
       }
-      new WebhookSink(host, feed, client).follow();
+      new WebhookSink(host, feed, client, limit).follow();
     }
   }
 
@@ -173,7 +187,10 @@ public final class WebhookSink {
       json.writeBooleanProperty("snapshot", feed.isAtSnapshot()).writeArrayPropertyStart("changes");
       for (Optional<Changes> part = Optional.of(first);
           part.isPresent();
-          part = feed.more(spooledBytes > 0)) {
+          part =
+              feed.more(
+                  spooledBytes > 0
+                      || limit.isFull(end.size() + json.streamWriteOutputBuffered()))) {
         for (int row = 0; row < part.get().rows().size(); row++) {
           write(part.get(), row, json);
           if (end.size() > BODY_BYTES_WANTED) {
@@ -184,7 +201,7 @@ public final class WebhookSink {
         }
       }
       json.writeEndArray().writeNumberProperty("version", feed.version()).writeEndObject().flush();
-      post(start, end.toByteArray(), spooledBytes + end.size());
+      post(start, end.toByteArray(), spooledBytes + end.size(), first.version());
     }
   }
 
@@ -201,7 +218,7 @@ public final class WebhookSink {
     json.writeEndObject();
   }
 
-  private void post(Spool start, byte[] end, long bytes) {
+  private void post(Spool start, byte[] end, long bytes, long firstVersion) {
     Iterable<byte[]> chunks =
         () -> {
           start.seek(0);
@@ -244,7 +261,13 @@ public final class WebhookSink {
     int code = host.await(status);
     CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> exchange.cancel(true));
     if (code / 100 != 2) {
-      throw failed("answered %d bytes with the status %d".formatted(bytes, code));
+      SqlException refusal = failed("answered %d bytes with the status %d".formatted(bytes, code));
+      if (code != TOO_LARGE) {
+        throw refusal;
+      }
+      boolean isOneVersion = !feed.isAtSnapshot() && firstVersion == feed.version();
+      limit.noteRefusal(bytes, isOneVersion ? firstVersion : 0);
+      throw isOneVersion ? SinkStatements.withGapAdvice(refusal, host.connector()) : refusal;
     }
   }
 

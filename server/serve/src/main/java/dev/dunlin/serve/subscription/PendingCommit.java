@@ -94,6 +94,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   /** Call after each change of a table, with the length of its text. */
   void count(TableChanges changed, int textBytes) {
+    host.checkRunning();
     rowCount++;
     bytes +=
         HEAP_BYTES_PER_ROW + (long) HEAP_BYTES_PER_CELL * changed.table.fields().size() + textBytes;

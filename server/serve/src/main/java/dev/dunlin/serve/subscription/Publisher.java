@@ -33,6 +33,10 @@ final class Publisher {
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'\
       """;
 
+  /** Only a privileged user could read from pg_stat_replication whether it is one. */
+  private static final String MAY_BE_STANDBY =
+      "SELECT WHERE current_setting('synchronous_standby_names') ~* '[*]|[[:<:]]dunlin[[:>:]]'";
+
   private static final String OF_SLOT = " FROM pg_replication_slots WHERE slot_name = ?";
   private static final int DROP_TRIES = 50;
   private static final String OBJECT_IN_USE = "55006";
@@ -78,8 +82,16 @@ final class Publisher {
         "system %s, timeline %s".formatted(row.get(0), row.get(1)), position(row.get(2)));
   }
 
-  /** An earlier try of the statement may have made it. */
-  void createSlot(Connection connection) throws SQLException {
+  static boolean mayBeStandby(Connection connection) throws SQLException {
+    return !query(connection, MAY_BE_STANDBY).isEmpty();
+  }
+
+  boolean hasSlot(Connection connection) throws SQLException {
+    return !query(connection, "SELECT" + OF_SLOT, slot()).isEmpty();
+  }
+
+  /** Says false if it is there already, or the slot is that it would be copied to. */
+  boolean createTemporarySlot(Connection connection, String lasting) throws SQLException {
     try {
       // If this node dies while the slot waits for a transaction, the database then gives it up.
       execute(connection, "SET client_connection_check_interval = '100ms'");
@@ -89,12 +101,13 @@ final class Publisher {
         throw failure;
       }
     }
-    var _ =
-        query(
+    return !query(
             connection,
-            "SELECT pg_create_logical_replication_slot(s, 'pgoutput') FROM (SELECT ?::name s) given"
-                + " WHERE s NOT IN (SELECT slot_name FROM pg_replication_slots)",
-            slot());
+            "SELECT pg_create_logical_replication_slot(s, 'pgoutput', true) FROM (SELECT ?::name s) given"
+                + " WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name IN (s, ?))",
+            slot(),
+            lasting)
+        .isEmpty();
   }
 
   /** A reader whose node is frozen or cut off would hold the slot for a minute or more. */

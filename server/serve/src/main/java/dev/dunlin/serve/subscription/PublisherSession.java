@@ -15,10 +15,6 @@ final class PublisherSession implements AutoCloseable {
   private static final long RELEASE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long WAIT_NANOS_MAX = TimeUnit.SECONDS.toNanos(10);
 
-  /** Only a privileged user could read from pg_stat_replication whether it is one. */
-  private static final String MAY_BE_STANDBY =
-      "SELECT WHERE current_setting('synchronous_standby_names') ~* '[*]|[[:<:]]dunlin[[:>:]]'";
-
   private final ReaderHost host;
   private final Publisher publisher;
   private final Runnable confirmReceived;
@@ -51,8 +47,7 @@ final class PublisherSession implements AutoCloseable {
             "a commit in the database waits for a standby",
             "The subscription goes on once queries there see it.");
       }
-      if (waitedNanos > RELEASE_AFTER_NANOS
-          && !Publisher.query(connection(), MAY_BE_STANDBY).isEmpty()) {
+      if (waitedNanos > RELEASE_AFTER_NANOS && Publisher.mayBeStandby(connection())) {
         confirmReceived.run();
       }
       host.checkRunning();

@@ -22,6 +22,12 @@ public interface ReaderHost {
 
   <T> T await(Future<T> future);
 
+  /** A long wait for the other database shows as a stall, as a call that blocks does. */
+  <T> T awaitDatabase(Future<T> future);
+
+  /** Shows the subscription as stalled until it next reports that it runs. */
+  void reportWaiting(String cause);
+
   /** The rows of a query, with every write that has been saved. */
   Batch read(Query query);
 

@@ -20,6 +20,8 @@ final class ReplicationStream {
   /** Each keep-alive asks for an answer. */
   private static final long SILENCE_SECONDS_MAX = 60;
 
+  private static final long SILENCE_SECONDS_USUAL_MAX = 10;
+
   private final GuardedSocket socket;
   private final PGReplicationStream stream;
   private long confirmed;
@@ -55,6 +57,11 @@ final class ReplicationStream {
       throw new SQLException("It has sent nothing for %d s.".formatted(SILENCE_SECONDS_MAX));
     }
     return message;
+  }
+
+  /** Call after a poll, since nothing is heard between polls. */
+  boolean isSilent() {
+    return socket.silenceNanos() > TimeUnit.SECONDS.toNanos(SILENCE_SECONDS_USUAL_MAX);
   }
 
   static void pause() {

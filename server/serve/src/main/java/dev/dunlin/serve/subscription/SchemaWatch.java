@@ -165,7 +165,7 @@ final class SchemaWatch {
       asking = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
     }
     if (asking != null && (mustAskAfresh || asking.isDone())) {
-      unjudged = host.await(asking);
+      unjudged = host.awaitDatabase(asking);
       walPosition = unjudged.walPosition();
       asking = null;
       askedAtNanos = System.nanoTime();

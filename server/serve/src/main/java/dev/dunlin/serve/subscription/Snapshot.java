@@ -29,6 +29,7 @@ final class Snapshot {
     long position;
     Position.Transaction last;
     try (Connection connection = publisher.connect()) {
+      DraftSlot.awaitEnd(host, connection);
       var _ = GuardedSocket.under(connection);
       try (Connection replication = publisher.connectForReplication()) {
         commit.setState(SavedState.HISTORY, Publisher.identify(replication).history());

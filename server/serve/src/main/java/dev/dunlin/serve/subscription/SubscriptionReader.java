@@ -1,5 +1,6 @@
 package dev.dunlin.serve.subscription;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
@@ -78,6 +79,17 @@ public final class SubscriptionReader {
 
   /** Returns when it is to be called again: after a snapshot, or when a table here was altered. */
   public static void run(ReaderHost host) {
+    try {
+      resume(host);
+    } catch (SqlException stall) {
+      host.checkRunning();
+      // The stall is to show at once, also if the database is silent.
+      Thread.startVirtualThread(() -> CommitRelease.once(host.connector()));
+      throw stall;
+    }
+  }
+
+  private static void resume(ReaderHost host) {
     Connector subscription = host.connector();
     subscription
         .option(Option.PAST_FAULT)
@@ -97,7 +109,9 @@ public final class SubscriptionReader {
       if (position.isEmpty()) {
         awaitMovingRows(host, tables, catalog);
         tables.forEach(table -> checkEmptyIfNew(host, table, state));
-        Snapshot.save(host, commit);
+        try (CommitRelease _ = new CommitRelease(subscription)) {
+          Snapshot.save(host, commit);
+        }
       } else {
         new SubscriptionReader(host, tables, commit, state, position.get())
             .follow(state.require(subscription, SavedState.HISTORY), position.get());
@@ -185,9 +199,16 @@ public final class SubscriptionReader {
   }
 
   private void read(ReplicationStream stream) throws SQLException {
+    boolean isSilent = false;
     while (true) {
       host.checkRunning();
       ByteBuffer message = stream.poll();
+      if (isSilent != stream.isSilent()) {
+        isSilent = !isSilent;
+        if (isSilent) {
+          host.reportWaiting("its reader has long been waiting for the database, which is silent");
+        }
+      }
       if (message != null) {
         long next = PgoutputDecoder.commitPosition(message);
         if (comparisons.endsBefore(next) && !offerCommit(stream, next)) {
@@ -208,7 +229,7 @@ public final class SubscriptionReader {
           return;
         }
       }
-      if (isWorking && System.nanoTime() - reportedAtNanos > REPORT_NANOS) {
+      if (isWorking && !isSilent && System.nanoTime() - reportedAtNanos > REPORT_NANOS) {
         reportedAtNanos = System.nanoTime();
         host.reportRunning(Math.max(0, schema.walPosition() - saved));
       }

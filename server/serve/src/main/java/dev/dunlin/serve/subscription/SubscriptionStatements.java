@@ -29,13 +29,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Does what a statement on a subscription needs in the database and here, before it is logged. */
-public final class SubscriptionStatements {
+/**
+ * Does what a statement on a subscription needs in the database and here, before and after it is
+ * logged.
+ */
+public final class SubscriptionStatements implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;
   private final long author;
   private final Commit.Waiting waiting;
+  private @Nullable DraftSlot draft;
 
   /** The caller has checked that the author may make this node connect out. */
   public SubscriptionStatements(
@@ -68,6 +73,23 @@ public final class SubscriptionStatements {
           yield change;
         }
       };
+    } catch (SQLException failure) {
+      throw Stalls.of(failure);
+    }
+  }
+
+  /**
+   * Keeps the new slot if a subscription has it now. The statement's outcome does not tell: it may
+   * be unknown, or the same statement may have succeeded on another node.
+   */
+  @Override
+  public void close() {
+    try (DraftSlot made = draft) {
+      if (made != null
+          && waiting.outcome(database.confirmCatalog()).connectors().all().stream()
+              .anyMatch(each -> each.option(Option.SLOT).equals(Optional.of(made.slot)))) {
+        made.keep();
+      }
     } catch (SQLException failure) {
       throw Stalls.of(failure);
     }
@@ -140,27 +162,19 @@ public final class SubscriptionStatements {
             "",
             Option.PAST_FAULT,
             "");
-    Connector started = subscription.with(learned);
-    try (Connection connection = publisher.connect()) {
-      new Publisher(started).createSlot(connection);
+    draft = new DraftSlot(subscription.with(learned));
+    for (String schema : published.stream().map(PublishedTable::schema).distinct().toList()) {
+      if (!catalog.access().schemas().has(schema)) {
+        AccessChange create = new AccessChange.CreateSchema(schema, User.ADMIN.name(), true);
+        var _ = waiting.outcome(database.define(new Definition.ChangeAccess(create), author));
+      }
     }
-    try {
-      for (String schema : published.stream().map(PublishedTable::schema).distinct().toList()) {
-        if (!catalog.access().schemas().has(schema)) {
-          AccessChange create = new AccessChange.CreateSchema(schema, User.ADMIN.name(), true);
-          var _ = waiting.outcome(database.define(new Definition.ChangeAccess(create), author));
-        }
-      }
-      for (Relation.Table table : missing) {
-        // The same statement may run on another node, and has the same slot.
-        var _ = waiting.outcome(database.define(new Definition.Create(table, true), author));
-      }
-      if (subscription.option(Option.SLOT).isPresent()) {
-        dropSlot(subscription);
-      }
-    } catch (SqlException error) {
-      dropSlot(started);
-      throw error;
+    for (Relation.Table table : missing) {
+      // The same statement may run on another node, and has the same slot.
+      var _ = waiting.outcome(database.define(new Definition.Create(table, true), author));
+    }
+    if (subscription.option(Option.SLOT).isPresent()) {
+      dropSlot(subscription);
     }
     return learned;
   }
@@ -229,6 +243,7 @@ public final class SubscriptionStatements {
     }
     Publisher publisher = new Publisher(subscription);
     try (Connection connection = publisher.connect()) {
+      DraftSlot.of(subscription).dropSlot(connection);
       publisher.dropSlot(connection);
     } catch (SQLException failure) {
       throw new SqlException(

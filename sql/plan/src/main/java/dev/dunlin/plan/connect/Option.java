@@ -87,7 +87,9 @@ public enum Option {
    * cluster's versions skip to that.
    */
   TAKEOVER_VERSION(Use.LEARNED),
-  /** The version at which an upgrade ended the changes of a sink's view, until a writer has run. */
+  /**
+   * The version at which an upgrade ended the changes of a sink's view, until that gap is settled.
+   */
   UPGRADED_AT(Use.LEARNED),
   /** See {@link AvroKeyNames}. */
   KEY_NAMES(Use.LEARNED),
