@@ -1,6 +1,6 @@
 # A large version stalls a webhook that limits its requests' size
 
-Found by an independent tester (a model) of the manual's admitted limits. **It is open.**
+Found by an independent tester (a model) of the manual's admitted limits. **It is open for a single version.**
 
 **How it showed.** An `UPDATE` of 15,000 rows made a request of 1.4 MB, which got 413 at every try.
 
@@ -17,4 +17,7 @@ Found by an independent tester (a model) of the manual's admitted limits. **It i
 
 Parts need a receiver that asks for them and collects them, which would be a new protocol.
 
-**Test.** `large_version_stalls_a_webhook_for_good`, among the known issues.
+**What was fixed.** A fixer (a model) found by reading that a backlog of small versions stalled the sink too, if the limit was below a usual request. After a 413, a request now ends at a quarter of that size, down to one version.
+And `accept_gap` did not get a sink past a large version. It now sends a snapshot in its place.
+
+**Test.** `SinkMigrationsTest.aWebhookThatRefusesALargeRequestGetsFewerVersionsInEach`. `large_version_stalls_a_webhook_for_good`, among the known issues, shows the rest.

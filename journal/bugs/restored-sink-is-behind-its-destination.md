@@ -16,4 +16,4 @@ Found by an independent tester (a model) of the operator's tools.
 
 **Test.** `RestoredConnectorsTest.aRestoredSinkPassesTheVersionsThatTheOldClusterHasGivenSince`. `SinkNeedsTest` has writers and a subscriber cross the skip in the simulator, with no faults.
 
-**Cost.** A restored sink starts 200 epochs later. A gateway that is over 200 epochs behind just then can still give a version in the gap.
+**Cost.** A restored sink starts 200 epochs later. It was feared that a gateway over 200 epochs behind could still give a version in the gap. There is no such gateway: an owner closes an epoch only once it has applied the barrier of the one before, a host waits for its guests, and a node that is voted out gives up its writes. Only a node's views can lag, and versions do not go by those.

@@ -12,4 +12,4 @@ Found by an independent tester (a model) of the fixes to sinks and subscriptions
 
 **Cost.** A sink to a view refills it once after the upgrade, and whenever a table that the view reads is rewritten.
 
-**What is left.** A table that only a view's trigger writes, and that the view does not read, is not seen.
+**What is left.** A table that only a view's trigger writes, and that the view does not read, is not seen. A refill could not put it right either, since it compares the view's rows. `sink_misses_a_triggers_table` shows it.

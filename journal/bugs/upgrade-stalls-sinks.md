@@ -10,4 +10,4 @@ Found by an independent tester (a model) of the fixes of sinks. It was a regress
 
 **Test.** `UpgradedSinksTest`, on folders of 5074c773.
 
-**Cost.** Such a sink sends one snapshot, as it did at earlier upgrades. A row that came and went between its last delivery and the end of the rebuild is not sent: the old operators do not run again, so nothing has it.
+**Cost.** Such a sink sends one snapshot, as it did at earlier upgrades. It missed a row that came and went during the rebuild, which [now stalls it](upgrade-skips-a-brief-row.md).

@@ -13,4 +13,4 @@ A snapshot after every cold start would also cover volume snapshots. It was not 
 
 **Cost.** A snapshot or a stall after each of those commands, even if nothing was lost.
 
-**What is left.** Volume snapshots that are put back without `accept-copy` look like a power cut.
+**What is left.** Volume snapshots that are put back without `accept-copy` look like a power cut, and a receiver cannot be asked what it has. `webhook_keeps_a_lost_history` shows it.

@@ -206,7 +206,12 @@ class SinkTest {
         "MATERIALIZED VIEW pairs AS SELECT a.k, count(*) FROM paired a JOIN paired b ON a.k = b.k AND a.id + b.id >= 0 GROUP BY 1";
     rig.sql("CREATE " + view);
     rig.sql("CREATE SINK pairs FROM pairs WITH (" + rig.options("pairs") + ")");
-    try (SinkReader reader = new SinkReader(rig, "pairs", "read_committed")) {
+    rig.createTopic("pair_events", 1);
+    rig.sql(
+        "CREATE SINK pair_events FROM pairs WITH (%s, snapshot = 'false')"
+            .formatted(rig.options("pair_events")));
+    try (SinkReader reader = new SinkReader(rig, "pairs", "read_committed");
+        SinkReader events = new SinkReader(rig, "pair_events", "read_committed")) {
       Rig.await(reader::rows, List.of("0|1"));
       rig.sql("INSERT INTO paired SELECT g, 1 FROM generate_series(1, 40000) g");
       rig.awaitRows(
@@ -215,6 +220,7 @@ class SinkTest {
       rig.sql("DELETE FROM paired WHERE id <> 1");
       rig.sql("CREATE OR REPLACE " + view);
       Rig.await(reader::rows, List.of("1|1"));
+      Rig.await(events::rows, List.of("1|1"));
     }
   }
 

@@ -152,7 +152,8 @@ public final class SinkStatements {
 
   static SqlException withGapAdvice(SqlException reason, Connector sink) {
     return reason.withDetail(
-        "To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
-            .formatted(Names.quoteIfNeeded(sink.name())));
+        "%s To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
+            .formatted(reason.detail(), Names.quoteIfNeeded(sink.name()))
+            .strip());
   }
 }

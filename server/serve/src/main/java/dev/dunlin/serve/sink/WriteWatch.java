@@ -73,10 +73,10 @@ final class WriteWatch implements AutoCloseable {
         last = step + " " + state;
         if (state.equals(LOCKED)) {
           report("a write to PostgreSQL waits for a lock");
-        } else if (state.equals(WORKING)) {
-          host.noteWork();
         } else if (silentLooks > 0) {
           report("the connection to PostgreSQL has fallen silent");
+        } else {
+          host.noteWork();
         }
       }
       watched.abort(Runnable::run);

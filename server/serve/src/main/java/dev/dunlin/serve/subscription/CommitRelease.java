@@ -30,10 +30,18 @@ final class CommitRelease implements AutoCloseable {
   }
 
   static void once(Connector subscription) {
-    try (Connection connection = new Publisher(subscription).connectForReplication()) {
-      if (!Publisher.mayBeStandby(connection)) {
-        return;
+    Publisher publisher = new Publisher(subscription);
+    try (Connection connection = publisher.connect()) {
+      if (Publisher.mayBeStandby(connection)) {
+        confirmAll(publisher);
       }
+    } catch (SQLException | RuntimeException _) {
+      // The reader reports a database that cannot be used, and this is tried again.
+    }
+  }
+
+  private static void confirmAll(Publisher publisher) throws SQLException {
+    try (Connection connection = publisher.connectForReplication()) {
       LogSequenceNumber end = LogSequenceNumber.valueOf(Publisher.flushedPosition(connection));
       if (!pause()) {
         return;
@@ -57,8 +65,6 @@ final class CommitRelease implements AutoCloseable {
         }
       }
       stream.forceUpdateStatus();
-    } catch (SQLException _) {
-      // The reader reports a database that cannot be reached, and this is tried again.
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.dunlin.serve.subscription;
 
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.UpstreamDatabase;
@@ -84,30 +83,6 @@ final class Publisher {
 
   static boolean mayBeStandby(Connection connection) throws SQLException {
     return !query(connection, MAY_BE_STANDBY).isEmpty();
-  }
-
-  boolean hasSlot(Connection connection) throws SQLException {
-    return !query(connection, "SELECT" + OF_SLOT, slot()).isEmpty();
-  }
-
-  /** Says false if it is there already, or the slot is that it would be copied to. */
-  boolean createTemporarySlot(Connection connection, String lasting) throws SQLException {
-    try {
-      // If this node dies while the slot waits for a transaction, the database then gives it up.
-      execute(connection, "SET client_connection_check_interval = '100ms'");
-    } catch (SQLException failure) {
-      // A server on Windows cannot check.
-      if (!SqlState.INVALID_PARAMETER.equals(failure.getSQLState())) {
-        throw failure;
-      }
-    }
-    return !query(
-            connection,
-            "SELECT pg_create_logical_replication_slot(s, 'pgoutput', true) FROM (SELECT ?::name s) given"
-                + " WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name IN (s, ?))",
-            slot(),
-            lasting)
-        .isEmpty();
   }
 
   /** A reader whose node is frozen or cut off would hold the slot for a minute or more. */

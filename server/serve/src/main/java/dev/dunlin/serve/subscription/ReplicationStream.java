@@ -22,13 +22,16 @@ final class ReplicationStream {
 
   private static final long SILENCE_SECONDS_USUAL_MAX = 10;
 
+  private final ReaderHost host;
   private final GuardedSocket socket;
   private final PGReplicationStream stream;
   private long confirmed;
+  private boolean isSilent;
 
   /** PostgreSQL starts at the slot's confirmed position, if that is later than the given one. */
-  ReplicationStream(Connection replication, Connector subscription, long position)
-      throws SQLException {
+  ReplicationStream(Connection replication, ReaderHost host, long position) throws SQLException {
+    this.host = host;
+    Connector subscription = host.connector();
     socket = GuardedSocket.under(replication);
     stream =
         replication
@@ -56,12 +59,19 @@ final class ReplicationStream {
     if (message == null && socket.silenceNanos() > TimeUnit.SECONDS.toNanos(SILENCE_SECONDS_MAX)) {
       throw new SQLException("It has sent nothing for %d s.".formatted(SILENCE_SECONDS_MAX));
     }
+    boolean wasSilent = isSilent;
+    isSilent =
+        message == null
+            && socket.silenceNanos() > TimeUnit.SECONDS.toNanos(SILENCE_SECONDS_USUAL_MAX);
+    if (isSilent && !wasSilent) {
+      host.reportWaiting("its reader has long been waiting for the database, which is silent");
+    }
     return message;
   }
 
-  /** Call after a poll, since nothing is heard between polls. */
+  /** Whether the last poll has found it so, which then shows as a stall. */
   boolean isSilent() {
-    return socket.silenceNanos() > TimeUnit.SECONDS.toNanos(SILENCE_SECONDS_USUAL_MAX);
+    return isSilent;
   }
 
   static void pause() {

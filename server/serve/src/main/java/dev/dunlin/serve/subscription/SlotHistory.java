@@ -32,7 +32,7 @@ final class SlotHistory {
   /** Reads the slot from its confirmed position, and does not move it. */
   static Transaction lastBefore(ReaderHost host, long position) throws SQLException {
     try (Connection connection = new Publisher(host.connector()).connectForReplication()) {
-      ReplicationStream stream = new ReplicationStream(connection, host.connector(), 0);
+      ReplicationStream stream = new ReplicationStream(connection, host, 0);
       Transaction last = Transaction.NONE;
       while (stream.received() < position) {
         host.checkRunning();

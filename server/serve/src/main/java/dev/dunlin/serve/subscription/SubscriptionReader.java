@@ -167,7 +167,7 @@ public final class SubscriptionReader {
         SlotHistory.check(host, start);
         evictReader(connection);
       }
-      ReplicationStream stream = new ReplicationStream(connection, subscription, saved);
+      ReplicationStream stream = new ReplicationStream(connection, host, saved);
       // Only now can nobody else move the slot.
       publisher.checkSlotHas(saved);
       if (isRestored) {
@@ -199,16 +199,9 @@ public final class SubscriptionReader {
   }
 
   private void read(ReplicationStream stream) throws SQLException {
-    boolean isSilent = false;
     while (true) {
       host.checkRunning();
       ByteBuffer message = stream.poll();
-      if (isSilent != stream.isSilent()) {
-        isSilent = !isSilent;
-        if (isSilent) {
-          host.reportWaiting("its reader has long been waiting for the database, which is silent");
-        }
-      }
       if (message != null) {
         long next = PgoutputDecoder.commitPosition(message);
         if (comparisons.endsBefore(next) && !offerCommit(stream, next)) {
@@ -229,7 +222,7 @@ public final class SubscriptionReader {
           return;
         }
       }
-      if (isWorking && !isSilent && System.nanoTime() - reportedAtNanos > REPORT_NANOS) {
+      if (isWorking && !stream.isSilent() && System.nanoTime() - reportedAtNanos > REPORT_NANOS) {
         reportedAtNanos = System.nanoTime();
         host.reportRunning(Math.max(0, schema.walPosition() - saved));
       }

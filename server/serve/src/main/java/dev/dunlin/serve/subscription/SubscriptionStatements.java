@@ -243,7 +243,7 @@ public final class SubscriptionStatements implements AutoCloseable {
     }
     Publisher publisher = new Publisher(subscription);
     try (Connection connection = publisher.connect()) {
-      DraftSlot.of(subscription).dropSlot(connection);
+      DraftSlot.dropAll(subscription, connection);
       publisher.dropSlot(connection);
     } catch (SQLException failure) {
       throw new SqlException(

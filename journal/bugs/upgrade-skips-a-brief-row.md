@@ -1,0 +1,24 @@
+# A sink of alerts missed a row that came and went during an upgrade's rebuild
+
+Found by a fixer (a model), as the cost of [letting such sinks go on](upgrade-stalls-sinks.md).
+
+**How it showed.** A row was inserted and deleted while its view was rebuilt. A sink with `snapshot = 'false'` sent a snapshot without it, and showed as running.
+
+**Cause.** A sink that had kept up accepted the gap by itself, whatever happened in it.
+
+**Fix.** From the upgrade on, the shards keep the changes of the tables under such a sink's view. Before its snapshot, `UpgradeGap` reads them. If they are in more than one version, or are not kept, the sink stalls until `accept_gap`. The snapshot shows all that a single version has done.
+
+| other option | why it was not built |
+|---|---|
+| Always stall | An idle sink would need its operator again |
+| Hold writes until the views are built | Minutes of outage for tables, for the sake of one sink |
+| Work out the missed changes | No operator has state for those versions |
+
+**Test.** `UpgradedSinksTest`, and `test_upgrade_skips_a_brief_row` in `testing/known-issues/fixed/`, whose rebuild is long enough to be hit each time.
+
+**Cost.** Such a sink needs its operator if a source goes on writing to its tables, even if no row of the view changes.
+
+## What is left
+
+- The old release's last report cannot tell an idle sink from one that is a few versions behind. What that one had yet to send is replaced by the snapshot. `upgrade_skips_undelivered_rows` shows it. Only stalling every such sink would close this.
+- From reading: a row that `now()` alone brings and takes away during the rebuild is missed, as in any outage. And a write in the very epoch in which versions skip is not counted, since nothing can resume from before that.
