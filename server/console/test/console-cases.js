@@ -366,14 +366,14 @@ visit("a draft is kept when a relation is picked or a view is watched", "sql", a
   await editorOf(page).fill(draft);
   await page.getByRole("cell", { name: "payments" }).click();
   await page.getByRole("cell", { name: "spend" }).click();
-  assert.equal(await editorOf(page).inputValue(), `${draft}\n\nSELECT * FROM "spend" LIMIT 100`);
+  assert.equal(await editorOf(page).inputValue(), `${draft}\n\nSELECT * FROM "public"."spend" LIMIT 100`);
   await page.getByRole("button", { name: "Run selection" }).click();
   await page.getByRole("cell", { name: "kiosk" }).waitFor();
   await page.getByRole("link", { name: "Queries" }).click();
   await page.getByRole("cell", { name: /^spend ?v1/ }).click();
   await page.getByRole("button", { name: "Watch live" }).click();
   await page.getByRole("cell", { name: "kiosk" }).waitFor();
-  assert.equal(await editorOf(page).inputValue(), `${draft}\n\nSUBSCRIBE "spend"`);
+  assert.equal(await editorOf(page).inputValue(), `${draft}\n\nSUBSCRIBE "public"."spend"`);
 });
 
 visit("a comment or a schema does not keep a result from being live", "sql", async (page) => {
@@ -398,6 +398,21 @@ visit("a view outside public is listed, explained and followed", "queries", asyn
   await page.getByRole("cell", { name: "risk.tally" }).click();
   assert.match(await editorOf(page).inputValue(), /FROM "risk"\."tally" LIMIT/);
   await sql("DROP SCHEMA risk CASCADE");
+});
+
+visit("a bare name means one relation in SELECT and SUBSCRIBE, and a click its own", "sql", async (page) => {
+  await page.setExtraHTTPHeaders({ Authorization: `Basic ${btoa("admin:")}` });
+  await sql("CREATE SCHEMA admin");
+  try {
+    await sql("CREATE MATERIALIZED VIEW admin.spend AS SELECT count(*) AS n, 'her own' AS place FROM payments");
+    await run(page, "SUBSCRIBE spend");
+    await page.getByRole("cell", { name: "her own" }).waitFor();
+    await page.getByRole("cell", { name: "spend", exact: true }).click();
+    await page.getByRole("button", { name: "Run selection" }).click();
+    await page.getByRole("cell", { name: "kiosk" }).waitFor();
+  } finally {
+    await sql("DROP SCHEMA admin CASCADE");
+  }
 });
 
 visit("an open query follows a replace and a drop", "queries", async (page) => {

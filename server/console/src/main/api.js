@@ -75,15 +75,18 @@ export async function report(name) {
 /** @param {string} name */
 const quote = (name) => `"${name.replaceAll('"', '""')}"`;
 
-/** A relation's name in SQL. @param {string} schema @param {string} name */
-export const qualify = (schema, name) => (schema === "public" ? quote(name) : `${quote(schema)}.${quote(name)}`);
+/**
+ * A relation's name in SQL. A bare one would mean that of the user's own schema first.
+ * @param {string} schema @param {string} name
+ */
+export const qualify = (schema, name) => `${quote(schema)}.${quote(name)}`;
 
 /** The same for a name from a system table. One in public may have a dot too. @param {string} fullName */
 export async function sqlName(fullName) {
   const [schema = "", ...rest] = fullName.split(".");
-  if (rest.length === 0 || schema === "public") return quote(fullName);
+  if (rest.length === 0 || schema === "public") return qualify("public", fullName);
   const found = await select("SELECT nspname FROM pg_catalog.pg_namespace WHERE nspname = $1", schema);
-  return found.length > 0 ? qualify(schema, rest.join(".")) : quote(fullName);
+  return found.length > 0 ? qualify(schema, rest.join(".")) : qualify("public", fullName);
 }
 
 const PATIENCE_MILLIS = 3000;

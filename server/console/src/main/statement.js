@@ -2,6 +2,8 @@
 
 const TOKEN = /\s+|--.*|\/\*|"(?:[^"]|"")*"|[\w$\P{ASCII}]+|./uy;
 const NAME = /^(?:".+"$|[a-z_\P{ASCII}])/su;
+// As in any other statement. Without it, a bare name in a URL is one in public.
+const DEFAULT_PATH = `&search_path=${encodeURIComponent('"$user", public')}`;
 
 /** The tokens without comments, and in lower case unless they are quoted. @param {string} text */
 function* tokens(text) {
@@ -47,11 +49,12 @@ export function subscriptionPath(text) {
   const words = [...tokens(text)];
   words.splice(0, words.indexOf("subscribe") + 1);
   while (words[1] === "." && words[3] === ".") words.splice(0, 2);
+  const path = words[1] === "." ? "" : DEFAULT_PATH;
   const [schema = "public"] = words[1] === "." ? words.splice(0, 2) : [];
   const [name = "", ...rest] = words;
   const options = /^(?:after (\d+) ?)?(without snapshot ?)?(?:with \( cause \))?[; ]*$/.exec(rest.join(" "));
   if (!options || !NAME.test(schema) || !NAME.test(name)) return null;
   const prefix = unquoted(schema) === "public" ? "" : `${unquoted(schema)}.`;
   const query = options[1] ? `&after=${options[1]}` : options[2] ? "&snapshot=false" : "";
-  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true${query}`;
+  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true${path}${query}`;
 }

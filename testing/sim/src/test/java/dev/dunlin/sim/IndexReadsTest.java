@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexReadsTest {
   /** So many of one value are read in several steps. */
@@ -47,22 +49,12 @@ class IndexReadsTest {
     List<Runnable> held = new ArrayList<>();
     CompletableFuture<Database.Answer> read =
         console.startRead(database, select.replace("FROM t", "FROM pairs"), 0);
-    new MeterHost(MeterHost.current().statementMemory()) {
-      @Override
-      public void runInBackground(long turnsHad, Runnable task) {
-        held.add(task);
-      }
-    }.during(() -> console.scheduler.runFor(3_000_000));
+    holdingIn(held).during(() -> console.scheduler.runFor(3_000_000));
     assertThat(console.read(database, "SELECT id FROM t WHERE a = 5", false).rows().size())
         .isEqualTo(2);
     assertThat(read).isNotDone();
 
-    console.awaitUntil(() -> {
-      while (!held.isEmpty()) {
-        held.removeFirst().run();
-      }
-      return read.isDone();
-    });
+    release(held, read);
     assertThat(read.join().rows().size()).isZero();
   }
 
@@ -162,5 +154,51 @@ class IndexReadsTest {
     }
     assertThat(console.outcomes(reads)).containsOnly(Console.DONE);
     assertThat(reads).allMatch(read -> read.join().rows().size() == 3);
+  }
+
+  /** The read is held at each of its turns in the background, until the shards have no index. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReadWhoseIndexIsDroppedWhileItIsPlannedDoesWithout(int turnsBefore) {
+    console.define(database, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)");
+    console.define(database, "CREATE INDEX by_both ON t (a, b)");
+    console.await(console.startWrite(database, 1, "INSERT INTO t VALUES (1, 5, 6), (2, 5, 600)"));
+    String list =
+        LongStream.range(0, 90).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    CompletableFuture<Database.Answer> read =
+        console.startRead(
+            database, "SELECT * FROM t WHERE a IN (%s) AND b IN (%s)".formatted(list, list), 0);
+    List<Runnable> held = new ArrayList<>();
+    holdingIn(held)
+        .during(() -> {
+          for (int turn = 0; turn < turnsBefore; turn++) {
+            console.awaitUntil(() -> !held.isEmpty());
+            held.removeFirst().run();
+          }
+          console.awaitUntil(() -> !held.isEmpty());
+          console.define(database, "DROP INDEX by_both");
+          console.scheduler.runFor(1_000_000);
+          assertThat(read).isNotDone();
+          release(held, read);
+        });
+    assertThat(read.join().rows().size()).isOne();
+  }
+
+  private static MeterHost holdingIn(List<Runnable> held) {
+    return new MeterHost(MeterHost.current().statementMemory()) {
+      @Override
+      public void runInBackground(long turnsHad, Runnable task) {
+        held.add(task);
+      }
+    };
+  }
+
+  private void release(List<Runnable> held, CompletableFuture<?> until) {
+    console.awaitUntil(() -> {
+      while (!held.isEmpty()) {
+        held.removeFirst().run();
+      }
+      return until.isDone();
+    });
   }
 }

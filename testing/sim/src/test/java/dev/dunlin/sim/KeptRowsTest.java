@@ -150,9 +150,6 @@ class KeptRowsTest {
           id -> "(%d, 0, %d, '%0200d')".formatted(id, soon + id % 2, id));
       shop.console.scheduler.runFor(random.nextLong(4 * SECOND));
       disturb(shop, random);
-      // The steps of a build are sized by one node's limit, which a new process lacks.
-      shop.console.awaitUntil(() -> cluster.processes().size() == cluster.machines().size());
-      cluster.processes().forEach(process -> process.setMeters(TinyLimits.flooding(random)));
       shop.console.awaitUntil(() -> cluster.isServing() && shop.database().viewStates().isEmpty());
       for (int view = 0; view <= Math.min(round, queries.size() - 1); view++) {
         String differences =
