@@ -49,6 +49,12 @@ final class LargeAnswers {
     private boolean hadGrant;
     private boolean mayWait = true;
 
+    /**
+     * The client goes back only to those of its refused sockets that still have no memory. With TLS
+     * it asks for them meanwhile too, so they get none until it has gone back.
+     */
+    private boolean hasIdleSockets;
+
     void countOver(int bytes) {
       smallBytesMax = bytes;
     }
@@ -96,9 +102,10 @@ final class LargeAnswers {
           wantedBytes = Math.max(wantedBytes, size);
           hadGrant = false;
           keepOnly(0, takenBytes);
-          if (grantedBytes < size) {
-            return false;
-          }
+          hasIdleSockets |= grantedBytes < size;
+        }
+        if (hasIdleSockets) {
+          return false;
         }
         hadGrant = false;
         keepOnly(0, takenBytes + size);
@@ -124,7 +131,9 @@ final class LargeAnswers {
     @Override
     public boolean isOutOfMemory() {
       synchronized (LargeAnswers.this) {
-        return mayWait && wantedBytes > 0;
+        boolean isWaiting = mayWait && wantedBytes > 0;
+        hasIdleSockets &= isWaiting;
+        return isWaiting;
       }
     }
 

@@ -23,8 +23,24 @@ class LargeAnswersTest {
     assertThat(first.tryAllocate(60)).isNull();
     first.afterPoll(false);
     assertThat(first.tryAllocate(60)).isNull();
+    assertThat(second.isOutOfMemory()).isFalse();
     assertThat(second.tryAllocate(60)).isNotNull();
+    assertThat(first.isOutOfMemory()).isTrue();
     second.close();
+    assertThat(first.isOutOfMemory()).isFalse();
     assertThat(first.tryAllocate(60)).isNotNull();
+  }
+
+  @Test
+  void aSocketThatIsLeftAloneGetsNoRoomUntilTheClientReadsItAgain() {
+    LargeAnswers answers = new LargeAnswers(100);
+    LargeAnswers.Share first = answers.new Share();
+    LargeAnswers.Share second = answers.new Share();
+    assertThat(first.tryAllocate(60)).isNotNull();
+    assertThat(second.tryAllocate(60)).isNull();
+    first.close();
+    assertThat(second.tryAllocate(60)).isNull();
+    assertThat(second.isOutOfMemory()).isFalse();
+    assertThat(second.tryAllocate(60)).isNotNull();
   }
 }
