@@ -22,12 +22,13 @@ final class Comeback {
   private int evictions;
   private int stalledEvictions;
 
-  void adopt(View view, boolean hadStalls) {
+  /** A node that stands aside for its disk is not flapping. */
+  void adopt(View view, boolean hadStalls, boolean isFull) {
     if (view.seat.isPresent()) {
       seatedMillis = Math.min(seatedMillis, view.adoptedMillis);
     } else if (seatedMillis != Self.NEVER) {
       evictedMillis = view.adoptedMillis;
-      evictions = evictedMillis - seatedMillis >= FORGIVEN_MILLIS ? 1 : evictions + 1;
+      evictions = isFull || evictedMillis - seatedMillis >= FORGIVEN_MILLIS ? 1 : evictions + 1;
       seatedMillis = Self.NEVER;
       stalledEvictions = hadStalls ? stalledEvictions + 1 : 0;
     }

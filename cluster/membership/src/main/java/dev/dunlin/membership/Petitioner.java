@@ -54,7 +54,8 @@ final class Petitioner {
   }
 
   void adopt(View view) {
-    comeback.adopt(view, watch.hadLastingStalls());
+    comeback.adopt(
+        view, watch.hadLastingStalls(), fitness == Fitness.FULL || fitness == Fitness.SPENT);
     report(List.of(), List.of());
     commonEpoch = OptionalLong.empty();
     sent = null;

@@ -296,6 +296,21 @@ class DetectionTest {
     world.assertStill(10_000);
   }
 
+  @Test
+  void aFullNodeIsRecalledAsSoonHoweverOftenItHasStoodAside() {
+    World world = World.running(1, 4);
+    Host full = world.hosts.get(3);
+    Host victim = world.hosts.get(2);
+    full.membership().setFitness(Fitness.FULL);
+    for (int round = 0; round < 5; round++) {
+      world.await(10_000, () -> world.isUp(victim) && !world.isUp(full));
+      world.run(5_000);
+      victim.kill();
+      world.await(2_000, () -> world.isUp(full) && !world.isUp(victim));
+      victim.start();
+    }
+  }
+
   private static void assertOutInOneChange(World world, List<Host> victims, long millisMax) {
     long number = world.newest().number();
     List<Host> others = world.hosts.stream().filter(host -> !victims.contains(host)).toList();

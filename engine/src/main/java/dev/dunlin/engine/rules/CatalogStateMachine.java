@@ -347,7 +347,7 @@ public final class CatalogStateMachine {
     }
     boolean isFromLevel5 = catalog.level() == Level.V5;
     boolean reachesLevel7 = !catalog.level().isAtLeast(Level.V7) && level.isAtLeast(Level.V7);
-    catalog = viewChanges.distrustAll(catalog.withoutPastVersions(), version).with(level);
+    catalog = viewChanges.distrustAll(catalog.withoutPastVersions(), level, version).with(level);
     catalog = level.isAtLeast(Level.V8) ? SinkRules.upgraded(catalog, version) : catalog;
     recapped = version;
     for (Relation relation : catalog.relations()) {
@@ -448,6 +448,9 @@ public final class CatalogStateMachine {
   private void settle(Command.Settle settle, long version) {
     long ticket = settle.ticket();
     var _ = isNew(ticket, version);
+    if (catalog.level().isAtLeast(Level.V8)) {
+      viewChanges.giveUpPostponed(ticket);
+    }
     boolean mayBeForgotten =
         !listener.isMade(ticket)
             && !viewChanges.isWaiting(ticket)

@@ -103,6 +103,11 @@ final class ViewChanges implements CatalogEdit.Builds {
     return byTicket.containsKey(ticket);
   }
 
+  /** A replace that an upgrade has postponed must not start once it is said not to be made. */
+  void giveUpPostponed(long ticket) {
+    postponed.giveUp(ticket);
+  }
+
   /** Whether a view of this name is waiting, and has no live version. */
   @Override
   public boolean creates(String name) {
@@ -345,7 +350,7 @@ final class ViewChanges implements CatalogEdit.Builds {
    * they damaged. Each is then built again from its text, unless its own query has suspended it.
    * Such a view keeps its last rows, which nothing could compute again.
    */
-  CatalogVersion distrustAll(CatalogVersion catalog, long version) {
+  CatalogVersion distrustAll(CatalogVersion catalog, Level reached, long version) {
     CatalogVersion next = catalog;
     for (long ticket : List.copyOf(byTicket.keySet())) {
       ViewChange change = requireNonNull(byTicket.get(ticket));
@@ -356,6 +361,9 @@ final class ViewChanges implements CatalogEdit.Builds {
         // The tickets below zero are those of rebuilds. No subscriber crosses an upgrade, so the
         // replaced versions leave no rows for one.
         next = switchOn(ticket, Set.of(), next, version);
+        if (ticket >= 0 && reached.isAtLeast(Level.V8)) {
+          listener.defined(ticket, version, true);
+        }
       } else {
         abandon(ticket, Violations.replaced(change.name()));
         postponed.add(ticket, change.views().getFirst());

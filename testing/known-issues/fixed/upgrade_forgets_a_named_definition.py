@@ -1,0 +1,47 @@
+"""Named definitions are backfilling at the stop for an upgrade. Their repeats must succeed, and make nothing again."""
+
+import signal
+import time
+
+from rig import expect, spawn, until
+from rig.releases import released_launcher
+
+VIEW = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT g, sum(x * {}) AS s FROM t GROUP BY 1"
+REPLACE = "SET write_id = 'replace:1'; " + VIEW.format(2)
+CREATE = "SET write_id = 'create:1'; CREATE MATERIALIZED VIEW n AS SELECT id % 9 AS k, max(x) FROM t GROUP BY 1"
+BUILDING = "SELECT count(*) FROM dunlin.queries WHERE state <> 'live'"
+
+
+def repeat_across_a_stop(cluster, first_launcher):
+    launcher, cluster.launcher = cluster.launcher, first_launcher
+    cluster.found(3)
+    cluster.must("CREATE TABLE t (id INT PRIMARY KEY, g INT, x INT)")
+    cluster.must("INSERT INTO t SELECT i, i % 10, 1 FROM generate_series(1, 1000) i", VIEW.format(1))
+    cluster.must("CREATE MATERIALIZED VIEW untouched AS SELECT min(x) FROM t")
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+    # This stands for a large table.
+    cluster.options = ("--build-slices", "200")
+    cluster.start(0, 1, 2)
+    cluster.await_whole()
+    tries = [spawn(cluster.ask, text) for text in (REPLACE, CREATE)]
+    assert until(lambda: cluster.must(BUILDING) == [(2,)], 30)
+    cluster.kill(0, 1, 2, how=signal.SIGTERM)
+    assert all(each.result().is_in_doubt for each in tries)
+
+    cluster.launcher = launcher
+    cluster.start(0, 1, 2)
+    answers = [cluster.insist(text) for text in (REPLACE, CREATE)]
+    time.sleep(2)
+    assert until(lambda: cluster.must(BUILDING) == [(0,)], 90)
+    versions = dict(cluster.must("SELECT name, query_version FROM dunlin.queries"))
+    replaces = versions["v"] - versions["untouched"]
+    is_right = replaces == 1 and not any(answer.error for answer in answers)
+    expect(is_right, f"the repeats give {answers}, and the view was replaced {replaces} times")
+
+
+def test(cluster):
+    repeat_across_a_stop(cluster, released_launcher("5074c773"))
+
+
+def test_control(cluster):
+    repeat_across_a_stop(cluster, cluster.launcher)
