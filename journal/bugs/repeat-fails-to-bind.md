@@ -14,7 +14,4 @@ A recall that meets an outcome with no count gives `40003`. Only a statement who
 **Cost.** A named statement that does not bind takes one logged claim more.
 At first a wrong statement under a used name got `22023`, which `StatementsTest.aNamedWriteCountsOnceOnAnyNode` caught. It keeps its own error.
 
-## What is left
-
-A name stands for its parameters with their types. If the repeat is prepared anew and leaves a type to be inferred, that takes the dropped relation. It gets `40003`: the known issue `repeat_fails_to_bind`.
-A fingerprint of the parameters as they were sent would mend that, but would not match the names that are stored already. Logging the types with the name was not tried.
+A repeat that left a parameter's type to be inferred got `40003`, until [the types were logged with the name](repeat-loses-its-answer-to-a-migration.md).

@@ -13,4 +13,5 @@ A hash of the whole expressions would not do, since `now()` is a constant in the
 
 **Cost.** About 12 bytes for each answer with rows.
 
-**What is left.** Names from before format 8 have no digest, and are answered as before. By the code, a function in `RETURNING` that is replaced between the tries is still evaluated as it is now.
+**Later.** Such a repeat now [gets its first answer](repeat-loses-its-answer-to-a-migration.md). A name from before format 8 has no digest. Its repeat gets `40003` if a function of its `RETURNING` is newer than the write, or if a column that it returns has a name that was once another's, and any table has been altered since.
+Format 7 did not date its migrations, so that change may in truth be older than the write. `FailedRepeatsTest.oneFromFormat7ReturnsNoOtherColumn` failed before.

@@ -3,29 +3,27 @@
 import pytest
 from rig import expect
 
-DEFINE = "CREATE OR REPLACE FUNCTION fee(c INT) RETURNS INT RETURN c / "
+COLUMN = "ALTER TABLE pay RENAME cents TO amount"
 
 
-def run(cluster, change):
+def run(cluster, change, count):
     cluster.found()
-    cluster.must("CREATE TABLE pay (id INT PRIMARY KEY, cents INT)", DEFINE + "10")
-
-    def send():
-        session = cluster.session()
-        session.must("SET write_id = 'till:1'")
-        return session.ask("INSERT INTO pay (id, cents) VALUES (1, 200) RETURNING fee(cents)")
-
-    assert send().rows == [(20,)]
-    cluster.must(change)
-    again = send()
-    expect(again.rows == [(20,)], f"the repeat got {again}")
+    cluster.must("CREATE TABLE pay (id INT PRIMARY KEY, cents INT)")
+    rows = ", ".join(f"({key}, 200)" for key in range(count))
+    write = f"SET write_id = 'till:1'; INSERT INTO pay (id, cents) VALUES {rows}"
+    cluster.must(write, change)
+    again = cluster.ask(write)
+    expect(again.error != "40003", f"the repeat got {again}")
+    assert again.tag == f"INSERT 0 {count}"
 
 
 @pytest.mark.quick
-@pytest.mark.parametrize("change", ["ALTER TABLE pay RENAME cents TO amount", DEFINE + "5"], ids=["rename", "function"])
-def test(cluster, change):
-    run(cluster, change)
+@pytest.mark.parametrize(
+    ("change", "count"), [("ALTER TABLE pay RENAME TO paid", 1), (COLUMN, 1001)], ids=["table", "many"]
+)
+def test(cluster, change, count):
+    run(cluster, change, count)
 
 
 def test_control(cluster):
-    run(cluster, "ALTER TABLE pay ADD note TEXT")
+    run(cluster, COLUMN, 1000)

@@ -106,6 +106,12 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<Saved> recallListed(
+      WriteId id, Relation.Table table, LongColumn keyHashes) {
+    return writePart().recallListed(id, table, keyHashes);
+  }
+
+  @Override
   public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes) {
     return writePart().recall(id, table, keyHashes);
   }

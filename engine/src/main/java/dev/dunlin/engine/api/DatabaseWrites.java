@@ -126,6 +126,9 @@ public interface DatabaseWrites {
   /** The same, with its rows in their first order, given the hashes of that write's keys. */
   CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes);
 
+  /** The same for a write that did not search, and went only to the shards of these keys. */
+  CompletableFuture<Saved> recallListed(WriteId id, Relation.Table table, LongColumn keyHashes);
+
   default StagedNames stagedNames() {
     return new StagedNames(0);
   }

@@ -73,9 +73,13 @@ final class LargeWrites {
   }
 
   /** The first try may have been staged. */
-  CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn order) {
+  CompletableFuture<Saved> recall(
+      WriteId id, Relation.Table table, LongColumn order, boolean isListed) {
     return requests.write(
-        SplitWrite.recalling(id, table, order), PendingWrite.Terms.NONE, true, database.caller());
+        SplitWrite.recalling(id, table, order, isListed),
+        PendingWrite.Terms.NONE,
+        true,
+        database.caller());
   }
 
   CompletableFuture<Saved> commit(Database.Commit commit, Caller caller) {

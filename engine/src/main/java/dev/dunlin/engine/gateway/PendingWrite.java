@@ -420,8 +420,12 @@ final class PendingWrite {
   void applied(ShardWrite shardWrite, Outcome.Applied applied) {
     requireNonNull(tallies.get(shardWrite.write.id())).applied(shardWrite, applied);
     applied.stage().ifPresent(stagesMet::add);
-    if (shardWrite.write.report() == Command.Report.EARLIER_OUTCOME
-        && applied.touched().isEmpty()) {
+    // A list of keys does not tell which of them each of several pieces had.
+    boolean lacksCount =
+        shardWrite.write.recallsListed()
+            ? applied.to() != Command.Write.END && applied.returned().isEmpty()
+            : applied.touched().isEmpty();
+    if (shardWrite.write.report() == Command.Report.EARLIER_OUTCOME && lacksCount) {
       rejected(Violations.unknownOutcome("its first try has left no count of its rows"));
     }
   }

@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
  * @param placesByKey whether the rows of a key share a place, and so a piece
  * @param order the hashes by which the rows of an INSERT are returned
  * @param slowCheck why its CHECKs were given up. It may then only be the repeat of a saved write
+ * @param recallsListed whether it recalls a write that had just the keys of {@code order}
  */
 record SplitWrite(
     Database.Write request,
@@ -45,7 +46,8 @@ record SplitWrite(
     boolean placesByKey,
     RowWeights weights,
     LongColumn order,
-    Optional<SqlException> slowCheck) {
+    Optional<SqlException> slowCheck,
+    boolean recallsListed) {
   static SplitWrite of(Database.Write write, WriteId id) {
     Mutation mutation = write.mutation();
     Batch rows = mutation.rows();
@@ -65,7 +67,8 @@ record SplitWrite(
         findsItsKeys(mutation),
         new RowWeights(rows.size()),
         hashes,
-        slowCheck);
+        slowCheck,
+        false);
   }
 
   static LongColumn hashesOf(Database.Write write) {
@@ -97,8 +100,9 @@ record SplitWrite(
     }
   }
 
-  /** A write with no rows, which asks every shard how its pieces under this name ended. */
-  static SplitWrite recalling(WriteId id, Relation.Table table, LongColumn order) {
+  /** A write with no rows, which asks shards how their pieces under this name ended. */
+  static SplitWrite recalling(
+      WriteId id, Relation.Table table, LongColumn order, boolean isListed) {
     Relation.Table stored = RowIds.stored(table);
     Mutation nothing = new Mutation.Put(Batch.empty(stored.types()));
     return new SplitWrite(
@@ -111,11 +115,18 @@ record SplitWrite(
         false,
         new RowWeights(0),
         order,
-        Optional.empty());
+        Optional.empty(),
+        isListed);
+  }
+
+  /** How many distinct keys of {@link #order} a shard holds. */
+  long listedCount(Shard shard) {
+    return Arrays.stream(order.values()).filter(shard::holds).distinct().count();
   }
 
   SplitWrite withPlacesByKey() {
-    return new SplitWrite(request, id, hashes, firstRows, report, true, weights, order, slowCheck);
+    return new SplitWrite(
+        request, id, hashes, firstRows, report, true, weights, order, slowCheck, recallsListed);
   }
 
   /**
@@ -164,7 +175,8 @@ record SplitWrite(
       if (buckets.size(s) > 0
           || (request.searched().isPresent()
               && request.searched().get().holds(first)
-              && stretch.holds(first))) {
+              && stretch.holds(first)
+              && (!recallsListed || listedCount(shards.get(s)) > 0))) {
         int[] places = buckets.rows(s);
         Arrays.setAll(places, row -> rows[places[row]]);
         shardWrites.add(new ShardWrite(this, shards.get(s), places, from));

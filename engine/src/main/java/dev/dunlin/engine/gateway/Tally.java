@@ -62,7 +62,7 @@ final class Tally {
     hasSavedRows = true;
     version = rows.length == 0 && !isSearch ? version : Math.max(version, applied.position());
     if (applied.touched().isEmpty()) {
-      rowCount += rows.length;
+      rowCount += split.recallsListed() ? split.listedCount(shardWrite.shard) : rows.length;
       return;
     }
     long[] hashes = applied.touched().get().values();

@@ -173,7 +173,14 @@ final class WriteGateway implements DatabaseWrites {
   @Override
   public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn keyHashes) {
     return request(
-        result -> acknowledgments.relay(largeWrites.recall(id, table, keyHashes), result));
+        result -> acknowledgments.relay(largeWrites.recall(id, table, keyHashes, false), result));
+  }
+
+  @Override
+  public CompletableFuture<Saved> recallListed(
+      WriteId id, Relation.Table table, LongColumn keyHashes) {
+    return request(
+        result -> acknowledgments.relay(largeWrites.recall(id, table, keyHashes, true), result));
   }
 
   @Override

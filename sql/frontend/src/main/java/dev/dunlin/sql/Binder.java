@@ -35,6 +35,7 @@ import dev.dunlin.sql.syntax.Names;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Gives statements their meaning. Any thread may call. Every error is a {@link SqlException}. */
 public final class Binder {
@@ -62,12 +63,20 @@ public final class Binder {
         described);
   }
 
-  /** A write with only its verb, its table and its RETURNING. It must not be run. */
-  public static Statement.Write bindTarget(ParsedStatement write, BindContext context) {
+  /**
+   * A write with only its verb, its table and its RETURNING, which is bound unless it is {@code
+   * known} for that table. It must not be run.
+   */
+  public static Statement.Write bindTarget(
+      ParsedStatement write,
+      BindContext context,
+      Function<Relation.Table, Optional<Statement.Returning>> known) {
     Parameters parameters = Parameters.withValues(context.parameters());
     return SessionZone.within(
         context.zone(),
-        () -> new WriteBinder(write.tree().write(), new Binding(context, parameters)).bindTarget());
+        () ->
+            new WriteBinder(write.tree().write(), new Binding(context, parameters))
+                .bindTarget(known));
   }
 
   /**

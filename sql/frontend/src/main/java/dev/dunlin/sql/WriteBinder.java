@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -113,13 +114,14 @@ final class WriteBinder {
     return write(Statement.Verb.UPDATE, new Mutation.Update(rows.known(), condition, newRow), rows);
   }
 
-  Statement.Write bindTarget() {
+  Statement.Write bindTarget(Function<Relation.Table, Optional<Statement.Returning>> known) {
     Statement.Verb verb =
         node.INSERT() != null
             ? Statement.Verb.INSERT
             : node.UPDATE() != null ? Statement.Verb.UPDATE : deleteVerb();
     Mutation nothing = new Mutation.Insert(Batch.empty(table.types()), false);
-    return new Statement.Write(verb, table, nothing, Optional.empty(), returning());
+    return new Statement.Write(
+        verb, table, nothing, Optional.empty(), known.apply(table).or(this::returning));
   }
 
   private Statement.Verb deleteVerb() {

@@ -3,10 +3,12 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.gateway.CheckedWrites;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sql.Statement;
@@ -76,6 +78,25 @@ class NamesTest {
   void aRecallMakesUpNoCountForAWriteThatLeftNone() {
     assertThat(console.await(insert(1, 500, Optional.empty())).rowCount()).isEqualTo(500);
     assertThat(console.outcome(recall(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void aRecallByItsKeysCountsAWriteOnceAfterSplits() {
+    Database.Saved first = console.await(insert(1, 3, Optional.empty()));
+    int shardCount = node(0).status().roster().shards().size();
+    IntStream.range(0, 4).forEach(_ -> console.cluster.addMachine());
+    console.awaitUntil(() -> node(0).status().roster().shards().size() > shardCount);
+
+    Statement.Write write =
+        (Statement.Write) Console.bind(node(0), "INSERT INTO t VALUES (0), (1), (2)");
+    LongColumn keys = CheckedWrites.keyHashes(write.table(), write.mutation(), name(1));
+    Database.Saved again = console.await(node(0).recallListed(name(1), write.table(), keys));
+    assertThat(again.rowCount()).isEqualTo(3);
+    assertThat(again.version()).isEqualTo(first.version());
+    assertThat(console.outcome(node(0).recallListed(name(2), write.table(), keys)))
+        .isEqualTo(SqlState.INVALID_PARAMETER);
+    assertThat(console.outcome(insert(2, 3, Optional.empty())))
+        .isEqualTo(SqlState.INVALID_PARAMETER);
   }
 
   private Database node(int index) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Caller;
@@ -24,6 +25,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -159,7 +162,7 @@ class FailedRepeatsTest {
     assertThat(stateOf(admin, refused)).isEqualTo("23502");
     run(admin, "ALTER TABLE t ALTER state DROP DEFAULT");
     for (int tries = 0; tries < 2; tries++) {
-      assertThat(stateOf(admin, saved)).isEqualTo("40003");
+      run(admin, saved);
       assertThat(stateOf(admin, refused)).isEqualTo("23502");
     }
     run(admin, "ALTER TABLE t ALTER state SET DEFAULT 'other'");
@@ -218,9 +221,63 @@ class FailedRepeatsTest {
       run(admin, "ALTER TABLE t " + change);
     }
     run(admin, "ALTER TABLE t RENAME fresh TO x");
-    assertThat(stateOf(admin, begin + name + update)).isEqualTo("40003");
-    run(admin, "ROLLBACK");
+    run(admin, begin + name);
+    assertThat(rows(admin, update)).containsExactly("ab");
+    run(admin, "COMMIT");
     assertThat(rows(admin, "TABLE t")).containsExactly("1|ab|z");
+
+    run(admin, "ALTER TABLE t DROP x; ALTER TABLE t ADD x UUID");
+    run(admin, begin + name);
+    assertThat(rows(admin, update)).containsExactly("ab");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO t (id, x) VALUES (3, 'c'), (4, 'd'), (5, 'e'), (6, 'f') | 4
+          INSERT INTO t (id, x) VALUES (1, 'c'), (3, 'd'), (3, 'e'), (4, 'f') ON CONFLICT DO NOTHING | 2
+          UPDATE t SET x = 'c' WHERE id IN (1, 2, 3, 4, 5) | 2
+          DELETE FROM t WHERE id IN (1, 2) AND x = 'c' | 0
+          INSERT INTO source (id) VALUES (1), (1), (2) | 3
+          """)
+  void itGetsItsFirstCountAndVersionAfterARename(String write, long count) throws SQLException {
+    run(admin, "INSERT INTO t VALUES (1, 'a'), (2, 'b')");
+    run(feed, name + write);
+    List<String> version = rows(feed, "SHOW last_version");
+    run(admin, "ALTER TABLE t RENAME x TO y; ALTER TABLE source RENAME id TO n");
+    run(feed, "DELETE FROM t");
+    run(feed, name);
+    assertThat(run(feed, write)).isEqualTo(count);
+    assertThat(rows(feed, "SHOW last_version")).isEqualTo(version);
+    assertThat(rows(admin, "TABLE t")).isEmpty();
+  }
+
+  @Test
+  void oneFromFormat7ReturnsNoOtherColumn() throws Exception {
+    Database upgraded =
+        new ForwardingDatabase(CLUSTER.nodes().database(1)) {
+          // Its request ended with its table's number.
+          @Override
+          public CompletableFuture<Bytes> register(WriteId id, Bytes description) {
+            WireReader in = new WireReader(description.array());
+            WireWriter old = new WireWriter().writeBytes(Arrays.copyOf(in.readBytes(), 20));
+            old.writeLong(in.readLong()).writeInt(in.readInt()).writeBytes(in.readBytes());
+            return super.register(id, new Bytes(old.toBytes()));
+          }
+        };
+    String insert = "INSERT INTO t (id, x) VALUES (1, 'a') RETURNING x";
+    try (Connection db = OneSession.connect(new ClientServer(upgraded, upgraded.memory()))) {
+      for (String change :
+          List.of("ADD y TEXT DEFAULT 'z'", "DROP x; ALTER TABLE t RENAME y TO x")) {
+        run(db, name);
+        assertThat(rows(db, insert)).containsExactly("a");
+        run(admin, "ALTER TABLE t " + change);
+      }
+      run(db, name);
+      assertThat(SqlCluster.outcome(db, insert)).containsExactly("40003");
+    }
   }
 
   @ParameterizedTest

@@ -242,6 +242,20 @@ class OvertakenStatementsTest {
   }
 
   @Test
+  void aWriteThatIsSavedAfterAMigrationReturnsNothingOfItsFirstBinding() throws Exception {
+    String name = "SET write_id = '%s:1'".formatted(UUID.randomUUID());
+    String update = "UPDATE t SET n = n + 1 WHERE n > 0 RETURNING n";
+    try (Connection writer = connectTo(changingAtAWrite(NEW_TYPE))) {
+      run(writer, name);
+      assertThat(outcome(writer, update)).containsExactly("251");
+    }
+    run(other, "ALTER TABLE t RENAME n TO m");
+    run(db, name);
+    assertThat(outcome(db, update)).singleElement().isIn("251", "40003");
+    assertThat(rows(other, "SELECT m FROM t")).containsExactly("251");
+  }
+
+  @Test
   void aRepeatGetsNoAnswerFromAReplacedFunction() throws SQLException {
     String define = "CREATE OR REPLACE FUNCTION fee(cents INT) RETURNS INT RETURN cents / ";
     String insert = "INSERT INTO t VALUES (2, 200) RETURNING fee(n)";
@@ -252,7 +266,7 @@ class OvertakenStatementsTest {
     }
     run(other, define + 5);
     run(db, "SET write_id = 'fee:1'");
-    assertThat(outcome(db, insert)).singleElement().isIn("20", "40003");
+    assertThat(outcome(db, insert)).containsExactly("20");
 
     for (int divisor : List.of(5, 2)) {
       run(other, define + divisor);

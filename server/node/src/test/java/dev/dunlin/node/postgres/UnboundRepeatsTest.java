@@ -101,11 +101,13 @@ class UnboundRepeatsTest {
         .containsExactly(inBlock ? "5|1" : "5|0");
   }
 
-  @Test
-  void itsParametersMustHaveTypes() throws SQLException {
-    assertThat(List.of(copyFrom(Types.INTEGER), copyFrom(Types.INTEGER))).containsOnly(5);
-    assertThatThrownBy(() -> copyFrom(Types.OTHER))
-        .hasFieldOrPropertyWithValue("SQLState", "40003");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsParametersHaveTheirFirstTypes(boolean inBlock) throws SQLException {
+    for (int type : List.of(Types.INTEGER, Types.INTEGER, Types.OTHER)) {
+      db.setAutoCommit(!inBlock);
+      assertThat(copyFrom(type)).isEqualTo(5);
+    }
   }
 
   @Test
@@ -300,6 +302,7 @@ class UnboundRepeatsTest {
       copy.setObject(1, "5", type);
       count = copy.executeUpdate();
     }
+    db.setAutoCommit(true);
     dropStaging();
     return count;
   }

@@ -221,7 +221,7 @@ public sealed interface Command {
         // An error may then be an earlier statement's, whose rows a new try would leave out.
         boolean followsHeld = session.runner().holdsInserts();
         if (name.isPresent()) {
-          session.versions().noteFunctions(bound.context().functionsHash());
+          session.versions().noteFunctions(bound.context().functions());
         }
         try {
           session.guardReadsWith(bound.context().readGuard());

@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.serve.transaction.CommitRecord;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
@@ -41,6 +42,13 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers, Optional<Bytes> r
     WriteId name = session.principal().scoped(derive.apply(given.get()));
     long token = ThreadLocalRandom.current().nextLong();
     return Waiter.outcome(session.database().claim(name, token)).map(NameUse::in).orElse(NONE);
+  }
+
+  /** That of an earlier try's write with this text. */
+  Optional<WriteSignature> signatureOf(String sql) {
+    return registration
+        .flatMap(first -> NamedWrite.signatureIn(first, sql))
+        .or(() -> answers.flatMap(all -> all.signatureOf(FirstBinding.Text.of(sql, List.of()))));
   }
 
   boolean isUsed() {

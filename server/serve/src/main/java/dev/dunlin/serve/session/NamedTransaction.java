@@ -214,6 +214,7 @@ final class NamedTransaction implements AutoCloseable {
 
   private void note(Transcript.Entry entry, Bytes text) {
     int before = transcript.bytes();
+    transcript.add(session.versions().text(), session.versions()::signature);
     transcript.add(entry, text);
     share.growAnyway(2L * (transcript.bytes() - before) + 128);
     checkKept(session, transcript.bytes());
@@ -245,13 +246,22 @@ final class NamedTransaction implements AutoCloseable {
     return switch (entry.orElseThrow(this::otherRequest)) {
       case Transcript.Failed failed -> throw failed.error();
       case Transcript.Done done -> {
-        if (done.columns().filter(session.versions().returned()::differFrom).isPresent()) {
-          session.deferred().otherFailures().noteDoubt();
-          throw ReturnedColumns.changed();
+        if (!done.returned().isEmpty()) {
+          restoreReturning(earlier, done, table);
         }
         yield done;
       }
     };
+  }
+
+  private void restoreReturning(First earlier, Transcript.Done done, Relation.Table table) {
+    try {
+      new FirstReturning(session, table, earlier.version())
+          .restore(done.columns(), () -> earlier.answers().signatureOf(session.versions().text()));
+    } catch (SqlException changed) {
+      session.deferred().otherFailures().noteDoubt();
+      throw changed;
+    }
   }
 
   private SqlException otherRequest() {

@@ -43,6 +43,9 @@ final class NamedWrite {
   /** The refusals of one request are logged and kept, so their texts share this many characters. */
   private static final int REFUSAL_CHARACTERS_MAX = 512 << 10;
 
+  /** The hash of each is kept for as long as the name is. */
+  private static final int LISTED_KEYS_MAX = 1000;
+
   private static final int BINDING_START = Fingerprint.BYTES + Integer.BYTES;
   private static final LongColumn NO_ORDER = new LongColumn(new long[0]);
 
@@ -54,7 +57,10 @@ final class NamedWrite {
    * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
    * @param refusals the lines that were left out as bad
    * @param secret what keys from {@code gen_random_uuid()} follow from. Format 5 had none
-   * @param order the hashes of its rows' keys, if it returns rows and a repeat may have others
+   * @param order the hashes of its rows' keys, if it returns rows and a repeat may have others, or
+   *     if it {@code isListed}
+   * @param isListed whether only the shards of those keys have got it, since it did not search
+   * @param signature its encoded {@link WriteSignature}
    */
   private record Try(
       Bytes request,
@@ -62,7 +68,9 @@ final class NamedWrite {
       List<RowLoader.Refusal> refusals,
       Optional<Bytes> secret,
       LongColumn order,
-      NewIdentities identities) {
+      NewIdentities identities,
+      boolean isListed,
+      Optional<Bytes> signature) {
     Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
       this(
           request,
@@ -70,15 +78,22 @@ final class NamedWrite {
           refusals,
           Optional.of(NewUuids.newSecret()),
           NO_ORDER,
-          NewIdentities.NONE);
+          NewIdentities.NONE,
+          false,
+          Optional.empty());
     }
 
-    Try withOrder(LongColumn hashes) {
-      return new Try(request, rowsHash, refusals, secret, hashes, identities);
+    Try withOrder(LongColumn hashes, boolean areAll) {
+      return new Try(request, rowsHash, refusals, secret, hashes, identities, areAll, signature);
+    }
+
+    Try with(WriteSignature bound) {
+      return new Try(
+          request, rowsHash, refusals, secret, order, identities, isListed, bound.encode());
     }
 
     Try with(NewIdentities taken) {
-      return new Try(request, rowsHash, refusals, secret, order, taken);
+      return new Try(request, rowsHash, refusals, secret, order, taken, isListed, signature);
     }
 
     /** With no secret, they are left to follow from the name, as they did at that try. */
@@ -93,12 +108,17 @@ final class NamedWrite {
       WireWriter out = new WireWriter(32).writeBytes(request.array()).writeLong(rowsHash);
       out.writeList(refusals, (refusal, to) -> refusal.error().write(to.writeLong(refusal.line())));
       secret.ifPresent(bytes -> out.writeBytes(bytes.array()));
-      boolean hasIdentities = !identities.equals(NewIdentities.NONE);
+      boolean hasEnd = isListed || signature.isPresent();
+      boolean hasIdentities = hasEnd || !identities.equals(NewIdentities.NONE);
       if (order.size() > 0 || hasIdentities) {
         out.writeInt(order.size()).writePacked(order.values());
       }
       if (hasIdentities) {
         identities.write(out);
+      }
+      if (hasEnd) {
+        out.writeBoolean(isListed);
+        signature.ifPresent(bytes -> out.writeBytes(bytes.array()));
       }
       return new Bytes(out.toBytes());
     }
@@ -111,7 +131,9 @@ final class NamedWrite {
           in.readList(from -> new RowLoader.Refusal(from.readLong(), SqlException.read(from))),
           in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())),
           in.remaining() == 0 ? NO_ORDER : new LongColumn(in.readPacked(in.readInt())),
-          in.remaining() == 0 ? NewIdentities.NONE : NewIdentities.read(in));
+          in.remaining() == 0 ? NewIdentities.NONE : NewIdentities.read(in),
+          in.remaining() > 0 && in.readBoolean(),
+          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())));
     }
   }
 
@@ -212,7 +234,10 @@ final class NamedWrite {
               mutation,
               taken -> {
                 Try own = new Try(request, rowsHash, List.of()).with(taken);
-                return keepsOrder ? own.withOrder(orderOf(own, mutation)) : own;
+                if (searched.isEmpty()) {
+                  return withKeysListed(own, mutation);
+                }
+                return keepsOrder ? own.withOrder(orderOf(own, mutation), false) : own;
               });
       if (first.rowsHash() != rowsHash) {
         if (searched.isEmpty()) {
@@ -226,6 +251,14 @@ final class NamedWrite {
         throw Violations.unknownOutcome("an earlier release may have saved its equal rows as one");
       }
     }
+    boolean isRebound =
+        bindingOf(first.request())
+            .map(FirstBinding::returned)
+            .filter(session.versions().returned()::differFrom)
+            .isPresent();
+    if (isRebound) {
+      new OtherBindings(session, id).announce();
+    }
     Database.Saved saved;
     try {
       saved = writes.save(Optional.of(id), table, filled, returning, searched, send);
@@ -237,19 +270,39 @@ final class NamedWrite {
       }
       throw error;
     }
-    return answer(saved, first);
+    return answer(saved, first, isRebound);
   }
 
-  private Database.Saved answer(Database.Saved saved, Try first) {
+  private Database.Saved answer(Database.Saved saved, Try first, boolean mayBeRebound) {
     session.versions().wroteUnderName(saved.version());
-    if (!saved.returned().isEmpty()
-        && bindingOf(first.request())
-            .map(FirstBinding::returned)
-            .filter(session.versions().returned()::differFrom)
-            .isPresent()) {
-      throw ReturnedColumns.changed();
+    if (saved.returned().isEmpty()) {
+      return saved;
+    }
+    Optional<ReturnedColumns.Digest> digest =
+        bindingOf(first.request()).map(FirstBinding::returned);
+    boolean isFencedOff =
+        digest.filter(bound -> StaleWrites.isFencedOff(bound.width(), table)).isPresent();
+    if (!(mayBeRebound
+        && new OtherBindings(session, id).hasOwnSaved(saved.version(), isFencedOff))) {
+      new FirstReturning(session, table, saved.version())
+          .restore(digest, () -> first.signature().map(WriteSignature::decode));
     }
     return saved;
+  }
+
+  /** A repeat that no longer binds has no rows, by which to find its shards. */
+  private Try withKeysListed(Try own, Mutation mutation) {
+    if (!session.versions().isWriteStatement()
+        || mutation.rows().isEmpty()
+        || mutation.rows().size() > LISTED_KEYS_MAX) {
+      return own;
+    }
+    try {
+      return own.withOrder(orderOf(own, mutation), true);
+    } catch (SqlException _) {
+      // The write meets the error of its rows again, once it knows whether it is a repeat.
+      return own;
+    }
   }
 
   /** Whether the gateway has refused the rows by today's table, and so has asked no shard. */
@@ -328,10 +381,14 @@ final class NamedWrite {
   }
 
   private Database.Saved recall(Try first) {
+    WriteId scoped = session.principal().scoped(id);
     return answer(
         writes.await(
-            session.database().recall(session.principal().scoped(id), table, first.order())),
-        first);
+            first.isListed()
+                ? session.database().recallListed(scoped, table, first.order())
+                : session.database().recall(scoped, table, first.order())),
+        first,
+        true);
   }
 
   /** The shards keep the rows that they have returned, but not their places. */
@@ -366,6 +423,13 @@ final class NamedWrite {
 
   static Optional<FirstBinding> bindingIn(Bytes description) {
     return bindingOf(requestOf(description));
+  }
+
+  static Optional<WriteSignature> signatureIn(Bytes description, String sql) {
+    return bindingIn(description)
+        .filter(first -> first.hasSql(sql))
+        .flatMap(_ -> Try.decode(description).signature())
+        .map(WriteSignature::decode);
   }
 
   /** The table of the write that is described, as it is now. */
@@ -422,7 +486,14 @@ final class NamedWrite {
   /** Format 5 registered a transaction as it did a search: with no rows, and no secret. */
   static boolean mayBeOfFormat5Commit(Bytes description) {
     return new Try(
-            requestOf(description), 0, List.of(), Optional.empty(), NO_ORDER, NewIdentities.NONE)
+            requestOf(description),
+            0,
+            List.of(),
+            Optional.empty(),
+            NO_ORDER,
+            NewIdentities.NONE,
+            false,
+            Optional.empty())
         .encode()
         .equals(description);
   }
@@ -478,7 +549,7 @@ final class NamedWrite {
 
   /** Gives the first try under this name, which may be this one. */
   private Try register(Try own) {
-    Bytes description = register(session, id, own);
+    Bytes description = register(session, id, own.with(session.versions().signature()));
     checkIsDescribedBy(description);
     Try first = Try.decode(description);
     isRepeat = !first.secret().equals(own.secret());

@@ -17,8 +17,13 @@ import java.util.stream.IntStream;
  *
  * @param width how many columns the table has
  */
-record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
-  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), 0);
+record ReturnedColumns(int width, List<Expr> outputs, Functions functions) {
+  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), Functions.NONE);
+
+  /** The users' functions that it calls: a hash of their texts, and when the last was defined. */
+  record Functions(long hash, long newestVersion) {
+    static final Functions NONE = new Functions(0, 0);
+  }
 
   /** What a first try logs of them. */
   record Digest(int width, long hash) {
@@ -31,11 +36,11 @@ record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
     }
   }
 
-  static ReturnedColumns of(Statement.Write write, long functionsHash) {
+  static ReturnedColumns of(Statement.Write write, Functions functions) {
     return write
         .returning()
         .map(returning ->
-            new ReturnedColumns(write.table().fields().size(), returning.columns(), functionsHash))
+            new ReturnedColumns(write.table().fields().size(), returning.columns(), functions))
         .orElse(NONE);
   }
 
@@ -54,13 +59,16 @@ record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
         "the write is saved, but its RETURNING stood for other columns or functions at the first try");
   }
 
+  IntStream places() {
+    return outputs.stream().flatMapToInt(ReturnedColumns::placesIn).filter(place -> place < width);
+  }
+
   private long hashBelow(int end) {
-    return outputs.stream()
-        .flatMapToInt(ReturnedColumns::placesIn)
+    return places()
         .filter(place -> place < end)
         .mapToLong(place -> place + 1L)
         .reduce(
-            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functionsHash,
+            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functions.hash(),
             Hashing::combine);
   }
 

@@ -397,15 +397,22 @@ final class SessionContext implements BindContext, Catalog {
     return newest;
   }
 
-  /** Of the texts of the users' functions that its RETURNING calls. With none it is 0. */
-  long functionsHash() {
-    return named.stream()
-        .skip(namedBeforeReturning)
-        .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
-        .map(function -> ((Relation.PlainView) function).sql())
-        .distinct()
-        .flatMapToLong(text -> text.chars().asLongStream())
-        .reduce(0, Hashing::combine);
+  /** Those that its RETURNING calls. */
+  ReturnedColumns.Functions functions() {
+    List<Relation> called =
+        named.stream()
+            .skip(namedBeforeReturning)
+            .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
+            .toList();
+    return new ReturnedColumns.Functions(
+        called.stream()
+            .map(function -> ((Relation.PlainView) function).sql())
+            .distinct()
+            .flatMapToLong(text -> text.chars().asLongStream())
+            .reduce(0, Hashing::combine),
+        called.stream()
+            .mapToLong(each -> numbering().versionOf(queryVersions(each).live().firstVersion()))
+            .reduce(0, Math::max));
   }
 
   /** Blocks. */

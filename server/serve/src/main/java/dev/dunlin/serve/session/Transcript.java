@@ -1,14 +1,20 @@
 package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * What each write of a named transaction gave, in order. It is saved with the commit, so that a
@@ -38,6 +44,11 @@ final class Transcript {
 
   private static final int TEXT_END = Fingerprint.BYTES + TEXT_BYTES;
 
+  private static final int SIGNATURES_MAX = 32;
+
+  /** The hashes of the texts whose signatures it has. */
+  private final Set<Integer> signed = new HashSet<>();
+
   /** It is kept encoded, which takes a small part of the memory. */
   private final WireWriter entries = new WireWriter();
 
@@ -55,6 +66,25 @@ final class Transcript {
       case Done done -> BatchCodec.write(done.returned(), entries.writeLong(done.rowCount()));
       case Failed failed -> failed.error().write(entries);
     }
+  }
+
+  /** Keeps the first signature of each text, as the answer of a statement that nobody can send. */
+  void add(FirstBinding.Text text, Supplier<WriteSignature> signature) {
+    if (signed.size() == SIGNATURES_MAX || signed.contains(text.sqlHash())) {
+      return;
+    }
+    signature
+        .get()
+        .encode()
+        .ifPresent(encoded -> {
+          signed.add(text.sqlHash());
+          Batch cell = new BatchBuilder(List.of(Type.BYTEA), 1).add(1, encoded).build();
+          add(new Done(signatureKey(text), 0, cell, Optional.empty()), signatureKey(text));
+        });
+  }
+
+  private static Bytes signatureKey(FirstBinding.Text text) {
+    return new Fingerprint().add("signature of " + text.sqlHash()).finish();
   }
 
   int bytes() {
@@ -83,6 +113,13 @@ final class Transcript {
       Optional<Entry> entry = find(in, key -> statementOf(key).equals(statement));
       entry.ifPresent(_ -> unread = in);
       return entry;
+    }
+
+    Optional<WriteSignature> signatureOf(FirstBinding.Text text) {
+      Bytes wanted = signatureKey(text);
+      return find(all.fork(), key -> statementOf(key).equals(wanted))
+          .map(entry -> (Bytes) ((Done) entry).returned().column(0).cell(0))
+          .map(WriteSignature::decode);
     }
 
     boolean has(Bytes statement) {

@@ -9,6 +9,7 @@ import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,9 +19,16 @@ import java.util.Optional;
  * it is answered from its name, and nothing of it is run.
  *
  * @param write absent for a definition. Only its verb, its table and its RETURNING are real
+ * @param signature that of the earlier try, if it has logged one
+ * @param functions those that the RETURNING calls, if that had to be bound
  */
 record UnboundRepeat(
-    Session session, ParsedStatement parsed, SqlException error, Optional<Statement.Write> write) {
+    Session session,
+    ParsedStatement parsed,
+    SqlException error,
+    Optional<Statement.Write> write,
+    Optional<WriteSignature> signature,
+    ReturnedColumns.Functions functions) {
   /** Throws the error itself, unless the statement could be a repeat. */
   static UnboundRepeat inPlaceOf(
       SqlException error, Session session, ParsedStatement parsed, List<Expr.Literal> values) {
@@ -37,13 +45,27 @@ record UnboundRepeat(
           : FailedRepeat.unlessAsAtFirst(error, use, session);
     }
     if (parsed.defines()) {
-      return new UnboundRepeat(session, parsed, error, Optional.empty());
+      return new UnboundRepeat(
+          session,
+          parsed,
+          error,
+          Optional.empty(),
+          Optional.empty(),
+          ReturnedColumns.Functions.NONE);
     }
+    Optional<WriteSignature> first = use.signatureOf(parsed.text());
+    SessionContext context = new SessionContext(session, values);
     try {
       Statement.Write target =
           SessionMeter.binding(
-              session, () -> Binder.bindTarget(parsed, new SessionContext(session, values)));
-      return new UnboundRepeat(session, parsed, error, Optional.of(target));
+              session,
+              () ->
+                  Binder.bindTarget(
+                      parsed,
+                      context,
+                      table -> first.flatMap(known -> known.returningOver(table))));
+      return new UnboundRepeat(
+          session, parsed, error, Optional.of(target), first, context.functions());
     } catch (SqlException other) {
       throw other.state().equals(SqlState.UNDEFINED_TABLE)
               && !use.mayBeHiddenBy(other, session, parsed.text())
@@ -61,12 +83,19 @@ record UnboundRepeat(
                 : given);
   }
 
-  /** A name stands for its parameters with their types, which only a whole binding can infer. */
+  /** A name stands for its parameters with their types, so it takes those of the first try. */
   Prepared prepare(Command command, List<Type> declared) {
-    if (declared.size() < parsed.parameterCount() || declared.contains(Type.UNKNOWN)) {
-      throw FailedRepeat.inDoubt(error);
+    List<Type> inferred = signature.map(WriteSignature::parameters).orElse(List.of());
+    List<Type> types = new ArrayList<>();
+    for (int place = 0; place < Math.max(declared.size(), parsed.parameterCount()); place++) {
+      if (place < declared.size() && !declared.get(place).equals(Type.UNKNOWN)) {
+        types.add(declared.get(place).unconstrained());
+      } else if (place < inferred.size()) {
+        types.add(inferred.get(place).unconstrained());
+      } else {
+        throw FailedRepeat.inDoubt(error);
+      }
     }
-    List<Type> types = declared.stream().map(Type::unconstrained).toList();
     return new Prepared(command, types, () -> write.flatMap(Statement::fields), Formats.TEXT);
   }
 
@@ -78,9 +107,16 @@ record UnboundRepeat(
         _ -> {
           session.show(parsed.text());
           session.versions().describeRequest(parsed.text(), values);
+          session.versions().noteFunctions(functions);
           try {
             return answer();
           } catch (SqlException other) {
+            if (other.state().equals(SqlState.INVALID_PARAMETER)
+                && signature.isPresent()
+                && !values.isEmpty()) {
+              // With no binding, a list or a local time may have been read in another way.
+              throw FailedRepeat.inDoubt(error);
+            }
             // It is another request, or one that did not bind at the first try either.
             throw other.state().equals(SqlState.INVALID_PARAMETER)
                 ? error

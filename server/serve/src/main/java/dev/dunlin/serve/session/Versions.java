@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Expr;
@@ -28,7 +29,10 @@ final class Versions {
   private int definitionCount;
   private Fingerprint request = new Fingerprint();
   private FirstBinding.Text text = FirstBinding.Text.NONE;
-  private long functionsHash;
+  private List<Type> parameterTypes = List.of();
+  private ReturnedColumns.Functions functions = ReturnedColumns.Functions.NONE;
+  private Optional<Statement.Returning> returning = Optional.empty();
+  private boolean isWriteStatement;
   private ReturnedColumns returned = ReturnedColumns.NONE;
 
   /** No read may be below this. */
@@ -100,7 +104,11 @@ final class Versions {
   void describeRequest(String sql, List<Expr.Literal> parameters) {
     registration = Registration.NONE;
     returned = ReturnedColumns.NONE;
+    returning = Optional.empty();
+    functions = ReturnedColumns.Functions.NONE;
+    isWriteStatement = false;
     if (nextWriteId.isPresent()) {
+      parameterTypes = parameters.stream().map(Expr::type).toList();
       WireWriter out = new WireWriter(64).writeString(sql);
       RelCodec.writeExpressions(List.copyOf(parameters), out);
       request = new Fingerprint().add(out.toBytes());
@@ -112,12 +120,33 @@ final class Versions {
     return text;
   }
 
-  void noteFunctions(long hash) {
-    functionsHash = hash;
+  void noteFunctions(ReturnedColumns.Functions called) {
+    functions = called;
   }
 
   void noteReturned(Statement.Write write) {
-    returned = ReturnedColumns.of(write, functionsHash);
+    returned = ReturnedColumns.of(write, functions);
+    returning = write.returning();
+    isWriteStatement = true;
+  }
+
+  /** Whether the running write is no COPY or POST. */
+  boolean isWriteStatement() {
+    return isWriteStatement;
+  }
+
+  /** What the running write is to return. */
+  Optional<Statement.Returning> returning() {
+    return returning;
+  }
+
+  void returnAsAtFirst(Statement.Returning first) {
+    returning = Optional.of(first);
+  }
+
+  /** Of the running statement, if that began while a name was set. */
+  WriteSignature signature() {
+    return new WriteSignature(parameterTypes, returned.digest(), returning);
   }
 
   /** Of the running statement. */

@@ -304,7 +304,8 @@ record Writes(Session session, Reads reads) {
 
   private Result result(Statement.Write write, Database.Saved saved) {
     String tag = tag(write.verb(), saved.rowCount());
-    return write
+    return session
+        .versions()
         .returning()
         .map(returning -> new Result(reads.heldAnyway(returned(returning, saved)), tag, false))
         .orElseGet(() -> Result.done(tag));

@@ -294,6 +294,12 @@ class TroubledClusterTest {
     }
 
     @Override
+    public CompletableFuture<Saved> recallListed(
+        WriteId id, Relation.Table table, LongColumn hashes) {
+      return recall(id, table, hashes);
+    }
+
+    @Override
     public CompletableFuture<Saved> recall(WriteId id, Relation.Table table, LongColumn hashes) {
       throw new UnsupportedOperationException();
     }
