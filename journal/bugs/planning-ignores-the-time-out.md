@@ -11,4 +11,4 @@ That alone was not enough: twenty scans of 97,000 keys each still made another c
 
 **Test.** `StatementLimitsTest.inliningFunctionsStopsAtTheTimeOut`, and `IndexReadsTest.longListsArePlannedInTheBackground` and `shardsListTheKeysOfOnlySomeOfManyCostlyScans`. All were seen to fail.
 
-**Cost.** Each read's plan is walked once more, and a large one changes threads a few times. A definition is still planned on the event loop, since every node applies it from the log.
+**Cost.** Each read's plan is walked once more, and a large one changes threads a few times. A definition is [still planned on the event loop](long-view-holds-up-others.md), since every node applies it from the log.

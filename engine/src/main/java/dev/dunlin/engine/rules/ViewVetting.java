@@ -3,6 +3,7 @@ package dev.dunlin.engine.rules;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
@@ -40,6 +41,9 @@ public final class ViewVetting {
         addWithInputs(input, change, catalog, planner, added);
       }
     }
-    planner.add(change.prepare(view, catalog, planner));
+    Relation.View prepared = change.prepare(view, catalog, planner);
+    Meter.current().check();
+    planner.add(prepared);
+    Meter.current().check();
   }
 }

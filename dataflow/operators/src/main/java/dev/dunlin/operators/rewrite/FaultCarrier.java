@@ -16,6 +16,7 @@ import dev.dunlin.plan.RowMask;
 import dev.dunlin.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -240,7 +241,7 @@ public final class FaultCarrier {
     if (risky.isEmpty()) {
       return input.withRel(new Rel.Filter(input.rel(), condition));
     }
-    safe.removeAll(risky);
+    safe.removeAll(new HashSet<>(risky));
     keyMayRepeat |= risky.stream().anyMatch(KeyedErrors::mayProveKey);
     Rel rows = FilterPushdown.filter(input.rel(), safe);
     // One AND, so that a false conjunct drops the row whatever the others are.

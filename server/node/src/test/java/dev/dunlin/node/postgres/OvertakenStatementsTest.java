@@ -22,6 +22,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -393,6 +394,30 @@ class OvertakenStatementsTest {
       assertThat(rows(reader, "TABLE u")).containsExactly("7");
     }
     assertThat(asked).hasValueGreaterThanOrEqualTo(SqlCluster.number(db, "SHOW last_version"));
+  }
+
+  @Test
+  void aViewWhosePlanningOutlastsItsTimeOutIsNeverLogged() throws Exception {
+    AtomicBoolean isSent = new AtomicBoolean();
+    Database slow =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Defined> define(
+              Definition definition, long author, Tenure sentIn) {
+            var _ =
+                new CompletableFuture<>()
+                    .completeOnTimeout(true, 301, TimeUnit.MILLISECONDS)
+                    .join();
+            CompletableFuture<Defined> result = super.define(definition, author, sentIn);
+            isSent.set(!result.isCompletedExceptionally());
+            return result;
+          }
+        };
+    try (Connection author = connectTo(slow)) {
+      run(author, "SET statement_timeout = 300");
+      assertThat(outcome(author, "CREATE MATERIALIZED VIEW v AS TABLE t")).containsExactly("57014");
+    }
+    assertThat(isSent).isFalse();
   }
 
   @Test

@@ -156,7 +156,8 @@ final class DeferredDefinitions {
   /** Throws what the definition would. Returns false if it has nothing to do. */
   boolean add(Definition definition) {
     checkMayWait();
-    boolean isKept = pending.add(definition, binder, Catalogs.confirmed(session.database()));
+    Catalog whole = Catalogs.confirmed(session.database());
+    boolean isKept = SessionMeter.planning(session, () -> pending.add(definition, binder, whole));
     waiting = isKept ? running : waiting;
     return isKept;
   }

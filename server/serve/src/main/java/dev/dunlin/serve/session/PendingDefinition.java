@@ -35,7 +35,10 @@ final class PendingDefinition {
     if (definition instanceof Definition.ChangeAccess(AccessChange change)) {
       session.principal().expectChange(change);
     }
-    result = send(session, definition, ticket);
+    result =
+        definition.viewsToBuild().isEmpty()
+            ? send(session, definition, ticket)
+            : SessionMeter.planning(session, () -> send(session, definition, ticket));
   }
 
   static CompletableFuture<Database.Defined> send(

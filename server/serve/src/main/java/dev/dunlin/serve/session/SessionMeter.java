@@ -28,6 +28,17 @@ final class SessionMeter extends Turns {
     return new SessionMeter(session, false).during(work);
   }
 
+  /** For the trial of a definition's views, which goes on even if its client has left. */
+  static <T> T planning(Session session, Supplier<T> work) {
+    return new Turns() {
+      @Override
+      public void check() {
+        super.check();
+        session.waiter().checkCanceled();
+      }
+    }.during(work);
+  }
+
   @Override
   public void computed(Object call, int rowCount, long nanos, long grownBytes) {
     if (isBinding && grownBytes > 0) {
