@@ -11,3 +11,11 @@ Found by two independent testers (models): one tried other systems' bug reports,
 **Test.** Four lines of `arrays.sql` in `AgainstPostgresTest`, which were seen to fail. `RandomArraysTest` compares the order for each type.
 
 **Cost.** A list of networks, `jsonb` or arrays now stores a sort text for each item, and so does `max_by` of a network or a `jsonb`. For `jsonb` that is about twice its text.
+
+## The tie of `max_by` came back
+
+A [later fix](keeping-an-order-made-rows-too-large.md) took documents out of all ties, since the sort text of a large one passed the limit of a text. So `max_by` gave 9 over 10 again. A rerun of the testers' scripts showed that.
+
+A document of up to 10,000 characters now breaks such a tie. `UnaskedOrderTest.aPickTakesTheExtremeDocumentOfATieAndRefusesNoLargeOne` failed without that. It replaces a case that asserted the bug's plan.
+
+Longer ones are the known issue `large_documents_tie_by_their_texts`. An ordered set of the documents would be exact, but a one-off query would then hold all of them, and not only the best.

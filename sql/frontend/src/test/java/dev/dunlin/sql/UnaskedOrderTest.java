@@ -25,8 +25,7 @@ class UnaskedOrderTest {
         "jsonb_agg(t::jsonb ORDER BY id)",
         "jsonb_agg(t::int[] ORDER BY id)",
         "array_agg(t::jsonb ORDER BY id)",
-        "jsonb_object_agg(id, t::jsonb)",
-        "max_by(t::jsonb, id)"
+        "jsonb_object_agg(id, t::jsonb)"
       })
   void documentsBreakTiesByTheirOwnText(String call) {
     var plan = (Statement.ExplainPlan) catalog.bind("EXPLAIN SELECT " + call + " FROM a");
@@ -171,6 +170,22 @@ class UnaskedOrderTest {
     }
     // A digest takes 8 bytes on the shard, and again on the gateway.
     assertThat(peaks.getLast()).isLessThanOrEqualTo(peaks.getFirst() + 2 * Long.BYTES);
+  }
+
+  @Test
+  void aPickTakesTheExtremeDocumentOfATieAndRefusesNoLargeOne() {
+    TestDatabase database = new TestDatabase();
+    assertThat(
+            database
+                .run("SELECT max_by(d, 1), min_by(d, 1) FROM unnest('{9,10,80}'::jsonb[]) d")
+                .rows())
+        .containsExactly("[80, 9]");
+    String large = "('[' || repeat('1,', 60000) || n || ']')::jsonb";
+    assertThat(
+            database
+                .run("SELECT max_by(" + large + ", n) -> -1 FROM generate_series(1, 3) n")
+                .rows())
+        .containsExactly("[3]");
   }
 
   private Query query(String text) {

@@ -50,6 +50,9 @@ final class OrderedAggregates {
 
   private static final Expr KEY_END = text(String.valueOf(Reading.KEY_END));
 
+  /** The digits that sort a longer document could pass the limit of a text. */
+  private static final int TIED_DOCUMENT_LENGTH_MAX = 10_000;
+
   private final CallContext node;
   private final String name;
   private final ExpressionBinder binder;
@@ -197,8 +200,7 @@ final class OrderedAggregates {
     Expr key = arguments.getLast();
     boolean isMax = name.contains("max");
     List<SortKey> order =
-        Stream.of(key, value)
-            .limit(breaksTies(value) ? 2 : 1)
+        Stream.concat(Stream.of(key), tieOfPick(value).stream())
             .map(term -> new SortKey(term, false, isMax))
             .toList();
     Expr keyed = Ops.onlyIf(Ops.isNotNull(key), keyed(order, apply(ArrayFunctions.ITEM, value)));
@@ -212,6 +214,15 @@ final class OrderedAggregates {
                 Type.TEXT));
     Expr item = apply("right", best, apply("-", apply("strpos", best, KEY_END)));
     return apply(ArrayFunctions.ELEMENT, enclosed("{}", item, array), Literals.bigint(1));
+  }
+
+  private static Optional<Expr> tieOfPick(Expr value) {
+    if (!value.type().equals(Type.JSONB)) {
+      return Optional.of(value).filter(OrderedAggregates::breaksTies);
+    }
+    Expr length = apply("length", Casts.explicit(value, Type.TEXT));
+    return Optional.of(
+        Ops.onlyIf(apply("<=", length, Literals.bigint(TIED_DOCUMENT_LENGTH_MAX)), value));
   }
 
   private Expr mostFrequent(List<Expr> arguments) {
