@@ -6,9 +6,17 @@
 
 **Cause.** The logged time of versions never went back.
 
-**Open. The attempt, which was undone.** When a majority said that the time was over a minute ahead, a `Clock` record of a new kind set it back. The operators already follow bounds that fall, so the views recovered in one version, and the tester's script passed. Commit bf2a97b7 has it.
-But the manual promises that this time never falls, and `TimedViewsTest` checks that. The attempt broke both.
+**Fix.** While most clocks say that the time is over a day ahead, `FutureViews` suspends the views that read it. The clocks may be the wrong side, so the time stays, and the views are rebuilt once the two agree.
+A statement that builds such a view meanwhile starts the time anew, after all running ones have been suspended. So the time never falls by itself, or within a query version or a subscription. A query sees an earlier `version_time()` after that statement.
 
-**Left to try.** Suspend such views with the reason, so that no answer is wrong. Let the time start anew only once no view reads it.
+| option | result |
+|---|---|
+| Set the time back under running views (commit bf2a97b7) | Undone: it is promised never to fall, and `TimedViewsTest` checks that |
+| Start anew and rebuild with no statement | Argued. Most nodes starting in 1970 would take the time there |
+| Keep the time from leaping | Argued. A start with fast clocks looks like one after a long stop |
 
-**Test.** `fast_clocks_blind_views_for_good`, which is expected to fail.
+**What is left.** A time that is ahead by up to a day stands still until the true time has caught up, as the manual has always said and that test requires.
+
+**Test.** `WrongClocksTest.viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot`. The tester's script passed too.
+
+**Cost.** A new kind of record. If most clocks are over a day slow, such views give `55000` and their subscribers need a new snapshot, where they used to stand still.

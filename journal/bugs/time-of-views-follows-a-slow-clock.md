@@ -6,8 +6,12 @@
 
 **Cause.** Only that node logged the time, and it had seen no agreement to count on from.
 
-**Fix.** Any node that can count on logs the time, once that lags by over 2 s. If every node has restarted since the clocks last agreed, nothing says whether the odd clock is slow or the others are fast, so the earlier bound still holds.
+**Fix.** Any node that can count on logs the time, once that lags by over 2 s. A node that has seen no agreement goes by the logged time: a bound before it comes from a slow clock, so it counts on from the other bound.
+It does so only within a day of the logged time, which bounds the harm of a second, fast clock.
 
-**Test.** `WrongClocksTest.oneNodeThatHasSeenTheClocksAgreeKeepsTheTimeOfViews`.
+**What is left.** If the slow clock is past the logged time too, or there is none, nothing contradicts it, and the earlier bound still holds. `views_follow_a_slow_clock` shows that.
+A majority of just the nodes that are up would do for one wrong clock. But two fast ones of five could then move a time that never falls.
+
+**Test.** `WrongClocksTest.oneNodeThatHasSeenTheClocksAgreeKeepsTheTimeOfViews` and `theLoggedTimeOfViewsExposesASlowClockAfterAllNodesHaveRestarted`.
 
 **Cost.** In that state the time moves every 3 s.

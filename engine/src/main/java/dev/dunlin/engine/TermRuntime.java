@@ -473,7 +473,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
         gateway.advanced(this);
       }
       if (epochs.hasCaughtUp()) {
-        backfillCoordinator.advance();
+        backfillCoordinator.advance(time());
       }
     }
     epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));

@@ -37,6 +37,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
       "it had to be built again, and that has failed so far";
 
   public static final String NO_DISK = "a disk had no room for what a large write changed in it";
+  public static final String FUTURE_TIME =
+      "the time that it has for now() is over a day ahead of most nodes' clocks";
   public static final String REPLACED = "a later query version has taken over";
 
   /** What format 5 has for {@link #FLOOD}. */
@@ -45,10 +47,12 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
 
   private static final List<String> PASSING =
       List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE, RETENTION);
-  private static final List<String> DEFERRED = List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION);
+  private static final List<String> DEFERRED = List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME);
 
   private static final String REBUILD =
       "It is built again by itself. Once dunlin.queries shows it as live, read it or subscribe anew.";
+  private static final String NEW_TIME =
+      "If the clocks are wrong, set them right. Otherwise create or replace any materialized view that reads now(), which starts that time anew. All such views are then built again.";
 
   /** The row that a halted view with these columns gives in place of its changes. */
   public static Batch sign(List<Type> types) {
@@ -74,7 +78,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
             SqlState.SUSPENDED,
             "materialized view \"%s\" is suspended%s: %s"
                 .formatted(view, keepsRows ? " at version " + lastVersion : "", reason))
-        .withDetail(isPassing() || isDeferred() ? REBUILD : REMEDY);
+        .withDetail(isForTime() ? NEW_TIME : isPassing() || isDeferred() ? REBUILD : REMEDY);
   }
 
   /** Whether the query is not at fault. The view is built again at once, and reads wait for it. */
@@ -93,6 +97,11 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
    */
   public boolean hasLastVersionFor(long firstVersion) {
     return firstVersion <= lastVersion || (keepsRows && !isPassing() && firstVersion > since);
+  }
+
+  /** Whether its rebuild waits until the time of views and the clocks agree again. */
+  public boolean isForTime() {
+    return reason.equals(FUTURE_TIME);
   }
 
   public boolean isForCorrection() {

@@ -7,6 +7,7 @@ import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.resident.ResourcePressure;
 import dev.dunlin.engine.rules.EpochCatalog;
@@ -47,6 +48,7 @@ public final class BackfillCoordinator {
   private final PastRows pastRows;
   private final ReplaceChecks replaceChecks;
   private final OutdatedZones outdatedZones;
+  private final FutureViews futureViews;
 
   /** Orders that would otherwise be logged again with each survey, until they govern. */
   private final Set<BuildOrder> logged = new HashSet<>();
@@ -54,6 +56,7 @@ public final class BackfillCoordinator {
   private final List<Survey> surveys = new ArrayList<>();
 
   private Set<Overrun> answered = Set.of();
+  private ClusterTime time = ClusterTime.UNKNOWN;
   private int surveysOut;
   private long surveyed;
   private long surveyedAll;
@@ -89,6 +92,7 @@ public final class BackfillCoordinator {
     replaceChecks = new ReplaceChecks(environment.eventLoop(), reader, log);
     hotRoots = new HotRoots(settings, shardCount);
     outdatedZones = new OutdatedZones(movesScans ? log : _ -> {});
+    futureViews = new FutureViews(log);
   }
 
   /** Whether clients may see the views. To be called in each turn while the cluster is live. */
@@ -102,18 +106,24 @@ public final class BackfillCoordinator {
   }
 
   /** To be called in each turn while the cluster is live. */
-  public void advance() {
+  public void advance(ClusterTime heard) {
+    time = heard;
+    advance();
+  }
+
+  private void advance() {
     answerOverruns();
     Plan plan = localShards.catalogHistory().epochCatalog().plan();
     if (movesScans) {
       backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
       oldViews.resumeReplaces(localShards.catalogHistory().epochCatalog());
       advanceReplaces();
+      futureViews.advance(localShards.catalogHistory().epochCatalog(), time);
       if (answered.isEmpty()) {
         rebuilds.advance(
             localShards.catalogHistory().epochCatalog(),
             localShards.finished(),
-            resourcePressure.hasDiskRoom());
+            resourcePressure.hasDiskRoom(), time);
       }
     }
     if (surveysOut == 0 && surveyed < localShards.finished()) {

@@ -37,14 +37,7 @@ final class OutdatedZones {
     return outdated.isEmpty();
   }
 
-  /** Those that are live or building. */
   private static Stream<Relation.View> viewsOf(EpochCatalog epochCatalog) {
-    return Stream.concat(
-            epochCatalog.catalog().relations().stream()
-                .filter(Relation.View.class::isInstance)
-                .map(Relation.View.class::cast),
-            epochCatalog.building().stream().flatMap(change -> change.views().stream()))
-        .filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE)
-        .filter(view -> epochCatalog.plan().suspension(view.id()).isEmpty());
+    return epochCatalog.runningViews().filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE);
   }
 }

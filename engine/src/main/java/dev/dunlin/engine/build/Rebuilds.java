@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.ViewChange;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * that has happened three times                   a statement fails, and a rebuild is deferred
  * the builds have spent a disk                    they are deferred
  * a view's rebuild is deferred                    it is tried alone, after ever longer pauses
+ * its time is in the future                       it waits, and is then built with all such views
  * </pre>
  */
 final class Rebuilds {
@@ -91,13 +94,13 @@ final class Rebuilds {
    * every shard, so no halted operator is then left for a new view to share.
    */
   @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
-  void advance(EpochCatalog epochCatalog, long finished, boolean hasDiskRoom) {
+  void advance(EpochCatalog epochCatalog, long finished, boolean hasDiskRoom, ClusterTime time) {
     if (epochCatalog != reviewed) {
       review(epochCatalog);
     }
     if (finished >= lastSuspension) {
       epochCatalog.building().forEach(change -> unblock(change, epochCatalog));
-      rebuild(epochCatalog, hasDiskRoom);
+      rebuild(epochCatalog, hasDiskRoom, epochCatalog.clock().isFarAheadOf(time.earliestMicros()));
     }
   }
 
@@ -209,7 +212,7 @@ final class Rebuilds {
     log.accept(new BuildOrder.GiveUp(build, defers ? BuildOrder.Cause.REBUILD_FAILED : otherwise));
   }
 
-  private void rebuild(EpochCatalog epochCatalog, boolean hasDiskRoom) {
+  private void rebuild(EpochCatalog epochCatalog, boolean hasDiskRoom, boolean mayBeInFuture) {
     if (suspended.isEmpty()) {
       return;
     }
@@ -218,13 +221,15 @@ final class Rebuilds {
         && nowMillis < orderedAtMillis + FIRST_PAUSE_MILLIS) {
       return;
     }
+    Function<Relation.View, Suspension> why = view -> epochCatalog.plan().suspension(view.id()).orElseThrow();
     List<Relation.View> ready =
         suspended.stream()
+            .filter(view -> !(mayBeInFuture && why.apply(view).isForTime()))
             .filter(view -> due.getOrDefault(view.origin(), new Due(0, 0)).atMillis() <= nowMillis)
             .toList();
     List<Relation.View> chosen =
         ready.stream()
-            .filter(view -> epochCatalog.plan().suspension(view.id()).orElseThrow().isPassing())
+            .filter(view -> why.apply(view).isPassing() || why.apply(view).isForTime())
             .limit(TOGETHER_MAX)
             .toList();
     if (chosen.isEmpty()

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The clock stands still while no view reads it. So the first definition that does is held back
  * until the clock is right again, and no version of a view has a time from long ago. A gateway
  * sends again what is held here when the roster ends.
+ *
+ * <p>Such a definition also starts the time anew if that is far in the future. It first waits for
+ * the suspension of all views that read it, so the time never falls under a view.
  */
 final class ClockTicks {
   /** A definition or an order that waits for the clock. */
@@ -71,10 +74,10 @@ final class ClockTicks {
     return all;
   }
 
-  /** Whether this node has a later time to log, so that epochs should not idle. */
+  /** Whether this node has another time to log, so that epochs should not idle. */
   boolean isDue() {
-    return target() > loggedMicros()
-        && (!held.isEmpty() || ((ownsFirstShard || knowsBetter()) && isWanted()));
+    return mustRestart() || (target() > loggedMicros()
+        && (!held.isEmpty() || ((ownsFirstShard || knowsBetter()) && isWanted())));
   }
 
   /** The notice to log in the current epoch, which is about to close. It comes only once. */
@@ -86,7 +89,7 @@ final class ClockTicks {
       return Optional.empty();
     }
     lastLoggedEpoch = epoch;
-    return Optional.of(new Command.Clock(target()).encode());
+    return Optional.of(new Command.Clock(target(), mustRestart()).encode());
   }
 
   private long target() {
@@ -94,7 +97,19 @@ final class ClockTicks {
   }
 
   private boolean isRight() {
-    return !heard.isInDoubt() && !lags();
+    return !heard.isInDoubt() && !lags() && !isInFuture();
+  }
+
+  private boolean isInFuture() {
+    return catalogHistory.epochCatalog().clock().isFarAheadOf(heard.latestMicros());
+  }
+
+  private boolean mustRestart() {
+    return !held.isEmpty()
+        && !heard.isInDoubt()
+        && target() > 0
+        && isInFuture()
+        && catalogHistory.epochCatalog().runningViews().noneMatch(VersionClock::isReadBy);
   }
 
   /** The first shard's owner cannot count on from an agreement that was before its start. */

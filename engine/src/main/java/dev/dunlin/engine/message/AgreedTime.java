@@ -21,6 +21,9 @@ public final class AgreedTime {
   /** A clock that is no further ahead is left alone. */
   private static final long LEAD_MICROS_MAX = 2 * Timestamps.SECOND;
 
+  /** After a longer gap, a late clock is too likely to be a second wrong one. */
+  private static final long GAP_MICROS_MAX = Timestamps.DAY;
+
   /** Twice the rate at which NTP may slew a monotonic clock. */
   private static final long DRIFT_MICROS_PER_MILLI = 1;
 
@@ -56,7 +59,7 @@ public final class AgreedTime {
   private volatile boolean isOwnClockFast;
   private long settledAtMillis = Long.MIN_VALUE;
 
-  /** From the monotonic clock to the time on which a majority last agreed. */
+  /** From the monotonic clock to the time on which a majority last agreed, or 0. */
   private long agreedOffsetMicros;
 
   private static boolean isAgreed(ClusterTime time) {
@@ -108,6 +111,20 @@ public final class AgreedTime {
         bounds != null
             && nowMillis >= settledAtMillis
             && ownMicros > bounds.at(nowMillis).latest + LEAD_MICROS_MAX;
+  }
+
+  /**
+   * Makes up for an agreement that this process has never seen. An earlier bound that lies before
+   * the logged time of views comes from a slow clock, so the later bound is the one to count on.
+   */
+  public void recall(ClusterTime time, long loggedMicros, long nowMillis) {
+    long gapMicros = time.latestMicros() - loggedMicros;
+    if (agreedOffsetMicros == 0
+        && time.earliestMicros() < loggedMicros - SPREAD_MICROS_MAX
+        && gapMicros >= 0
+        && gapMicros <= GAP_MICROS_MAX) {
+      agreedOffsetMicros = time.latestMicros() - 1000 * nowMillis;
+    }
   }
 
   /**

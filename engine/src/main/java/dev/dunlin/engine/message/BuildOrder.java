@@ -148,7 +148,8 @@ public sealed interface BuildOrder {
         false),
     NO_DISK(Suspension.NO_DISK, false),
     FAILED_EXPRESSION("an expression in it has met an internal error. See the nodes' logs", false),
-    FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false);
+    FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false),
+    FUTURE_TIME(Suspension.FUTURE_TIME, false);
 
     public final String reason;
     public final boolean keepsRows;

@@ -52,6 +52,7 @@ public sealed interface Command {
   byte HORIZON = 81;
   byte RESTART_HORIZON = 82;
   byte HORIZON_BEHIND = 111;
+  byte CLOCK_RESTART = 112;
 
   /** Never logged. A replay gives it to the writes that format 4 logged. */
   byte FORMAT_4_WRITE = 61;
@@ -401,8 +402,17 @@ public sealed interface Command {
    */
   record Renumber(long roster, long lastSharedEpoch, long firstVersion) implements ControlRecord {}
 
-  /** Moves the time of versions forward, from the next epoch on. An earlier time does nothing. */
-  record Clock(long micros) implements ControlRecord {}
+  /**
+   * Moves the time of versions forward, from the next epoch on.
+   *
+   * @param isRestart whether it replaces a time that is far in the future, and that no running view
+   *     reads. Otherwise an earlier time does nothing
+   */
+  record Clock(long micros, boolean isRestart) implements ControlRecord {
+    public Clock(long micros) {
+      this(micros, false);
+    }
+  }
 
   /**
    * A table's rows from before a time expire in the next epoch, if that is set aside for expiry.

@@ -154,7 +154,7 @@ final class CommandCodec {
         }
       }
       case RestartHorizon restart -> restart.table().write(out.writeByte(Command.RESTART_HORIZON));
-      case Clock clock -> out.writeByte(Command.CLOCK).writeLong(clock.micros());
+      case Clock clock -> out.writeByte(clock.isRestart() ? Command.CLOCK_RESTART : Command.CLOCK).writeLong(clock.micros());
       case Settle settle ->
           out.writeByte(Command.SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
       case Upgrade upgrade -> upgrade.level().write(out.writeByte(Command.UPGRADE));
@@ -291,6 +291,7 @@ final class CommandCodec {
       case Command.HORIZON_BEHIND -> readHorizon(in, true);
       case Command.RESTART_HORIZON -> new RestartHorizon(RelationId.read(in));
       case Command.CLOCK -> new Clock(in.readLong());
+      case Command.CLOCK_RESTART -> new Clock(in.readLong(), true);
       case Command.RECAP -> new CatalogSnapshot();
       case Command.UPGRADE -> new Upgrade(Level.read(in));
       case Command.SETTLE -> new Settle(in.readLong(), in.readLong());

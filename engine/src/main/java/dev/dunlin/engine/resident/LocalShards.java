@@ -164,6 +164,7 @@ public final class LocalShards {
 
   /** Takes the time of a barrier, and gives a whole second that the true time has reached. */
   public long reachedMicros(ClusterTime heard) {
+    agreedTime.recall(heard, catalogHistory.epochCatalog().clock().micros(), eventLoop.nowMillis());
     return agreedTime.reachedMicros(heard, eventLoop.nowMillis());
   }
 

@@ -294,7 +294,7 @@ public final class CatalogStateMachine {
     horizons = Horizons.NONE;
     for (Dated dated : standing) {
       if (dated.controlRecord() instanceof Command.Clock time) {
-        clock = clock.set(time, dated.version());
+        clock = clock.set(time.micros(), dated.version());
       } else if (dated.controlRecord() instanceof Command.Horizon step) {
         horizons = horizons.after(step, dated.version());
       } else {

@@ -6,6 +6,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SavedCatalog;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What governs an epoch: the outcome of every notice logged before it. Immutable.
@@ -36,5 +37,13 @@ public record EpochCatalog(
   /** The writes of formats 4 and 5 are all in the epochs before this one. */
   public long endOfOldWrites() {
     return catalog.level().isAtLeast(Level.V6) ? upgraded : Long.MAX_VALUE;
+  }
+
+  /** Those that are live or building, and not suspended. */
+  public Stream<Relation.View> runningViews() {
+    return Stream.concat(
+            catalog.relations().stream().filter(Relation.View.class::isInstance).map(Relation.View.class::cast),
+            building.stream().flatMap(change -> change.views().stream()))
+        .filter(view -> plan.suspension(view.id()).isEmpty());
   }
 }

@@ -6,6 +6,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.expr.TimeBounds;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.HashSet;
@@ -39,6 +40,9 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
   /** As far as can be from the epochs that are set aside for expiry. */
   private static final int PHASE = 2;
 
+  /** A time that is no further ahead, as after a mistaken zone, waits for the true time. */
+  private static final long LEAD_MICROS_MAX = Timestamps.DAY;
+
   private static final int SPANS_MAX = 256;
   private static final long OPEN = Long.MAX_VALUE;
 
@@ -67,14 +71,19 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
     return micros > 0 && since <= epoch ? OptionalLong.of(micros) : OptionalLong.empty();
   }
 
-  VersionClock after(Command.Clock notice, long epoch) {
-    return mayMoveIn(epoch) ? set(notice, epoch) : this;
+  public boolean isFarAheadOf(long otherMicros) {
+    return micros - LEAD_MICROS_MAX > otherMicros;
   }
 
-  /** Takes a notice that has counted before. */
-  VersionClock set(Command.Clock notice, long epoch) {
+  VersionClock after(Command.Clock notice, long epoch) {
     long next = Math.min(notice.micros(), TimeBounds.LATEST_MICROS);
-    return next > micros ? new VersionClock(next, epoch, readers, spans) : this;
+    boolean counts = next > micros || (notice.isRestart() && isFarAheadOf(next));
+    return counts && mayMoveIn(epoch) ? set(next, epoch) : this;
+  }
+
+  /** Takes the time of a notice that counts. */
+  VersionClock set(long nextMicros, long epoch) {
+    return new VersionClock(nextMicros, epoch, readers, spans);
   }
 
   /** A notice with the effect of all so far, which checkpoints keep in their place. */

@@ -115,6 +115,66 @@ class WrongClocksTest {
   }
 
   @Test
+  void theLoggedTimeOfViewsExposesASlowClockAfterAllNodesHaveRestarted() {
+    Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = databaseOf(machines.get(1));
+    machines.getFirst().setCalendarError(Duration.ofMinutes(-30));
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.define(database, "CREATE MATERIALIZED VIEW past AS SELECT k FROM t WHERE at < now()");
+    console.cluster.stop(machines.getLast(), Cluster.Ending.POWER_OFF);
+    console.scheduler.runFor(20 * SECOND);
+    for (Machine machine : machines.subList(0, 3)) {
+      database = restart(console, List.of(machine));
+    }
+
+    console.write(database, 1, "INSERT INTO t VALUES (1, '" + console.cluster.calendar() + "')");
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(console.countRows(database, "TABLE past")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot(boolean wereFast) {
+    Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = databaseOf(machines.getFirst());
+    String query = " AS SELECT k FROM t WHERE at > now() - INTERVAL '1 hour'";
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.define(database, "CREATE MATERIALIZED VIEW recent" + query);
+    console.define(database, "CREATE MATERIALIZED VIEW other" + query);
+    console.define(database, "CREATE MATERIALIZED VIEW above AS SELECT DISTINCT k FROM recent");
+    console.write(database, 1, "INSERT INTO t VALUES (1, '" + console.cluster.calendar() + "')");
+    for (int days : wereFast ? List.of(365, 0) : List.of(-365)) {
+      machines.subList(1, 3).forEach(machine -> machine.setCalendarError(Duration.ofDays(days)));
+      console.scheduler.runFor(10 * SECOND);
+    }
+    assertThat(console.outcome(console.startRead(database, "TABLE recent", 0))).isEqualTo("55000");
+    database = restart(console, machines);
+    assertThat(console.outcome(console.startRead(database, "TABLE above", 0))).isEqualTo("55000");
+
+    if (wereFast) {
+      console.define(database, "CREATE OR REPLACE MATERIALIZED VIEW other" + query);
+    } else {
+      machines.forEach(machine -> machine.setCalendarError(Duration.ZERO));
+    }
+    console.scheduler.runFor(10 * SECOND);
+    assertThat(console.countRows(database, "TABLE above UNION ALL TABLE other")).isEqualTo(2);
+    assertThat(console.countRows(restart(console, machines), "TABLE above")).isOne();
+  }
+
+  private static Database restart(Console console, List<Machine> machines) {
+    machines.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    machines.forEach(console.cluster::start);
+    console.scheduler.runFor(20 * SECOND);
+    return databaseOf(machines.getLast());
+  }
+
+  private static Database databaseOf(Machine machine) {
+    return machine.process().orElseThrow().database();
+  }
+
+  @Test
   void aNodeThatHasNeverSeenMostClocksAgreeDatesNoRow() {
     Console console = Console.quick(4, Settings.DEFAULT, 1L << 30);
     List<Machine> machines = console.cluster.machines();
