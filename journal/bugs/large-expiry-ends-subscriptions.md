@@ -17,8 +17,9 @@ Subscribers then cross the rebuild as after any flood. Rows whose time or window
 
 The first sample sized its arc by a scan's cost, which counts a wide row as hundreds, and so met no row. It now widens the arc until it has enough.
 
-**What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed. A sample can miss a few very wide rows, and window functions are not sampled. Then subscribers get `55000` as before.
+**What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed. A sample can miss a few very wide rows, and window functions are not sampled. Then subscribers get `55000` as before. `expiry_of_a_partition_ends_subscription` shows that with 150,000 rows, and not with 60,000.
 A view that shows no time, such as a count by merchant, still gets its whole difference as `delete` with the cause `query`. To part the expiry from the missed writes would need the view at the expiry's version, which no rebuild computes.
+The whole difference could be named if no table had been written meanwhile, but only each shard's memory knows that.
 
 **Test.** `LargeExpiryTest`.
 

@@ -15,6 +15,8 @@ An old backup has no horizon, so the restore estimates that time from the backup
 | Take the estimate as the horizon | A backlog would expire in one unbounded step |
 
 **What is left.** Until the horizon moves again, a new view lacks the window in which it stands too, since it may share an old view's operators. An old backup that was taken just after its retention was made longer does not tell where the horizon stood.
+It has no rows of views and no earlier retention, and only a table with a revision column has tombstones. So it looks like that of a table whose first row came in the middle of a window.
+To take the oldest row for the horizon would hide that table's first window, with rows that are within the retention.
 
 **Test.** `Format7Test.aWindowThatHasLeftStaysAway`, on folders of that release, and `BackupCasesTest.aWindowThatHasLeftStaysAwayThoughTheBackupHasNoHorizon`.
 

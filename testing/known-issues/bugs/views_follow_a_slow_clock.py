@@ -19,7 +19,9 @@ def run(cluster, *slow):
         cluster.kill(node)
         cluster.start(node)
         assert not cluster.insist("UPDATE pay SET at = at").error
-    assert not cluster.insist("CREATE MATERIALIZED VIEW IF NOT EXISTS past AS SELECT id FROM pay WHERE at < now()").error
+    assert not cluster.insist(
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS past AS SELECT id FROM pay WHERE at < now()"
+    ).error
     is_right = until(lambda: cluster.insist("TABLE past").rows, 10)
     expect(is_right, f"the view is empty, and its time is {cluster.must('SELECT version_time()::text')}")
 

@@ -47,7 +47,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
 
   private static final List<String> PASSING =
       List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE, RETENTION);
-  private static final List<String> DEFERRED = List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME);
+  private static final List<String> DEFERRED =
+      List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME);
 
   private static final String REBUILD =
       "It is built again by itself. Once dunlin.queries shows it as live, read it or subscribe anew.";

@@ -123,7 +123,8 @@ public final class BackfillCoordinator {
         rebuilds.advance(
             localShards.catalogHistory().epochCatalog(),
             localShards.finished(),
-            resourcePressure.hasDiskRoom(), time);
+            resourcePressure.hasDiskRoom(),
+            time);
       }
     }
     if (surveysOut == 0 && surveyed < localShards.finished()) {

@@ -24,7 +24,9 @@ final class FutureViews {
   void advance(EpochCatalog epochCatalog, ClusterTime time) {
     if (epochCatalog != reviewed && epochCatalog.clock().isFarAheadOf(time.latestMicros())) {
       reviewed = epochCatalog;
-      epochCatalog.runningViews().filter(VersionClock::isReadBy)
+      epochCatalog
+          .runningViews()
+          .filter(VersionClock::isReadBy)
           .map(view -> new BuildOrder.SuspendView(view.id(), BuildOrder.Cause.FUTURE_TIME))
           .forEach(log);
     }

@@ -38,6 +38,8 @@ final class OutdatedZones {
   }
 
   private static Stream<Relation.View> viewsOf(EpochCatalog epochCatalog) {
-    return epochCatalog.runningViews().filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE);
+    return epochCatalog
+        .runningViews()
+        .filter(view -> view.text().zoneRules() != ZoneRuleDigest.NONE);
   }
 }

@@ -221,7 +221,8 @@ final class Rebuilds {
         && nowMillis < orderedAtMillis + FIRST_PAUSE_MILLIS) {
       return;
     }
-    Function<Relation.View, Suspension> why = view -> epochCatalog.plan().suspension(view.id()).orElseThrow();
+    Function<Relation.View, Suspension> why =
+        view -> epochCatalog.plan().suspension(view.id()).orElseThrow();
     List<Relation.View> ready =
         suspended.stream()
             .filter(view -> !(mayBeInFuture && why.apply(view).isForTime()))

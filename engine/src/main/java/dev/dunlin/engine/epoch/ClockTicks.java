@@ -76,8 +76,9 @@ final class ClockTicks {
 
   /** Whether this node has another time to log, so that epochs should not idle. */
   boolean isDue() {
-    return mustRestart() || (target() > loggedMicros()
-        && (!held.isEmpty() || ((ownsFirstShard || knowsBetter()) && isWanted())));
+    return mustRestart()
+        || (target() > loggedMicros()
+            && (!held.isEmpty() || ((ownsFirstShard || knowsBetter()) && isWanted())));
   }
 
   /** The notice to log in the current epoch, which is about to close. It comes only once. */

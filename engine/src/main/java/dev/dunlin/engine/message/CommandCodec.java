@@ -154,7 +154,9 @@ final class CommandCodec {
         }
       }
       case RestartHorizon restart -> restart.table().write(out.writeByte(Command.RESTART_HORIZON));
-      case Clock clock -> out.writeByte(clock.isRestart() ? Command.CLOCK_RESTART : Command.CLOCK).writeLong(clock.micros());
+      case Clock clock ->
+          out.writeByte(clock.isRestart() ? Command.CLOCK_RESTART : Command.CLOCK)
+              .writeLong(clock.micros());
       case Settle settle ->
           out.writeByte(Command.SETTLE).writeLong(settle.ticket()).writeLong(settle.sinceVersion());
       case Upgrade upgrade -> upgrade.level().write(out.writeByte(Command.UPGRADE));

@@ -42,7 +42,9 @@ public record EpochCatalog(
   /** Those that are live or building, and not suspended. */
   public Stream<Relation.View> runningViews() {
     return Stream.concat(
-            catalog.relations().stream().filter(Relation.View.class::isInstance).map(Relation.View.class::cast),
+            catalog.relations().stream()
+                .filter(Relation.View.class::isInstance)
+                .map(Relation.View.class::cast),
             building.stream().flatMap(change -> change.views().stream()))
         .filter(view -> plan.suspension(view.id()).isEmpty());
   }
