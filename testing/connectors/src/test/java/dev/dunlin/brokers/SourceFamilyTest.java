@@ -132,6 +132,31 @@ class SourceFamilyTest {
   }
 
   @Test
+  void soDoesOneThatMovesInTwoTransactions(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "handed", 1);
+    rig.sql("DROP SOURCE handed_b");
+    rig.sql(
+        "CREATE SOURCE handed_too INTO handed_a WITH (%s, format = 'debezium')"
+            .formatted(rig.options(shop.topic("b"))));
+    // A bad correction keeps the first source from its delete.
+    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.end(1, 1, 0));
+    shop.send(shop.event("a", 0, 2, 1, 1, 50_000), shop.end(2, 1, 0));
+    shop.send(shop.event("a", 0, 3, 1, 1, 1).asDelete(), shop.end(3, 1, 0));
+    int last = 400;
+    for (int n = 4; n <= last; n++) {
+      boolean isOfB = n % 4 < 2;
+      Message event = shop.event(isOfB ? "b" : "a", 0, n, 1, 1, n);
+      shop.send(n % 2 == 0 ? event : event.asDelete(), shop.end(n, isOfB ? 0 : 1, isOfB ? 1 : 0));
+    }
+    String error = shop.awaitError("a", "skip_corrections");
+    assertThat(rig.sql("TABLE handed_a")).containsExactly("1|1");
+    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
+    rig.awaitRows(
+        "SELECT sum(next_offset) FROM dunlin.sources WHERE name LIKE 'handed%'", "" + last);
+    assertThat(rig.sql("TABLE handed_a")).containsExactly("1|" + last);
+  }
+
+  @Test
   void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "routed", ".").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));

@@ -216,7 +216,7 @@ final class FamilyWrites {
     return part.end == null && mark != null
         ? "its end has not come in the topic \"%s\", and the connector may have stopped"
             .formatted(TransactionEnds.topicOf(mark))
-        : "the rest of it has not come for %s. That source may have stalled, the connector may have stopped, or this node may lack the memory for all its records"
+        : "the rest of it, or an earlier one for its table, has not come for %s. That source may have stalled, the connector may have stopped, or this node may lack the memory for all its records"
             .formatted(namesOf(offer.awaited, family));
   }
 

@@ -108,7 +108,8 @@ final class SourceBatch {
   }
 
   /** The next record is an event of this transaction, or else of none whose end is told. */
-  void notePart(ConsumerRecord<byte[], byte[]> record, @Nullable TransactionMark mark) {
+  void notePart(
+      ConsumerRecord<byte[], byte[]> record, @Nullable TransactionMark mark, long seenMillis) {
     if (parts.isEmpty()
         || !(mark == null ? parts.getLast().isFree() : parts.getLast().isOf(mark))) {
       if (parts.isEmpty() && !events.isEmpty()) {
@@ -117,7 +118,7 @@ final class SourceBatch {
       parts.add(new TransactionPart(events.size(), record.timestamp()));
     }
     if (mark != null) {
-      parts.getLast().add(mark);
+      parts.getLast().add(mark, seenMillis);
     }
   }
 

@@ -24,14 +24,27 @@ record SourceFamily(List<Member> members) {
 
   /**
    * @param table as {@link #tableKey} has it
+   * @param relation the table that it feeds
    * @param joinedMillis when it was last told where to begin. It may never read earlier events
    */
-  record Member(int id, String name, String table, List<Partition> partitions, long joinedMillis) {
+  record Member(
+      int id,
+      String name,
+      String table,
+      String relation,
+      List<Partition> partitions,
+      long joinedMillis) {
+    /** Whether a row may move between the two, which bring different tables into one. */
+    boolean sharesKeysWith(Member other) {
+      return relation.equals(other.relation) && !table.equals(other.table);
+    }
+
     static Member of(Connector source) {
       return new Member(
           source.id(),
           source.name(),
           tableKey(source.option(Option.DATABASE_TABLE).orElse(source.topic())),
+          source.relation(),
           IntStream.range(0, source.partitions())
               .mapToObj(number -> new Partition(source.id(), number))
               .toList(),

@@ -39,6 +39,10 @@ final class UpstreamTransactions {
   private boolean isMetResent;
   private boolean isRepeating;
   private long takenAtMillis;
+  private long highestOffset = -1;
+
+  /** When that offset was first read. A batch that is read again need not wait again. */
+  private long highestSeenMillis;
 
   UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent) {
     this.resent = resent;
@@ -80,10 +84,15 @@ final class UpstreamTransactions {
       startWaiting();
       return false;
     }
+    if (record.offset() > highestOffset) {
+      highestOffset = record.offset();
+      highestSeenMillis = System.currentTimeMillis();
+    }
     met.ifPresent(mark -> {
       isRepeating = isRepeat(mark);
       newest = isRepeating ? newest : mark;
-      batch.notePart(record, !mark.id().isEmpty() && mark.order() > 0 ? newest : null);
+      batch.notePart(
+          record, !mark.id().isEmpty() && mark.order() > 0 ? newest : null, highestSeenMillis);
       startWaiting();
       if (!mark.id().isEmpty() && (mark.order() > 0 || source.partitions() == 1)) {
         batch.beginTransaction();

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A source has all its events once they are as many as the transaction's end says. But some may
  * be saved already, or be from before the source's start. So it also has all once each of its
  * partitions is <em>past</em> the transaction.
+ *
+ * <p>A row may move between two sources of one table, so the other's earlier transactions go first.
  */
 final class Whereabouts {
   /** A record may reach its partition so much later than a later record reaches another. */
@@ -59,7 +61,48 @@ final class Whereabouts {
       } else if (end == null && !member.table().equals(asker.source.table())) {
         search(member, Long.MAX_VALUE);
       }
+      if (transaction.hasPlace() && member.sharesKeysWith(asker.source)) {
+        // The record's timestamp is by another clock, and so may only shorten the wait.
+        long quietMillis =
+            Math.clamp(
+                part.timestampMillis + IN_FLIGHT_MILLIS,
+                part.seenMillis,
+                part.seenMillis + IN_FLIGHT_MILLIS);
+        member.partitions().forEach(partition -> searchEarlier(partition, quietMillis));
+      }
     }
+  }
+
+  /** A partition has no more earlier events if it has a later one, or was drained late enough. */
+  private void searchEarlier(Partition partition, long quietMillis) {
+    Rendezvous.Reader reader = readers.get(partition);
+    if (reader == null) {
+      awaited.add(partition);
+      return;
+    }
+    if (!reader.cluster.equals(asker.reader.cluster) || isReachedBy(reader.saved)) {
+      return;
+    }
+    Offer offer = reader.offer;
+    if (offer != null) {
+      int end = offer.endOfPartsBefore(transaction);
+      if (end > offer.first() && offer.has(end - 1) && offer.failure == null) {
+        parts.merge(offer, end - 1, Math::max);
+        behind.add(partition);
+      } else if (end > offer.first()) {
+        awaited.add(partition);
+      }
+      if (end < offer.batch.parts().size()) {
+        return;
+      }
+    }
+    if (drainedMillis(reader, offer) <= quietMillis) {
+      awaited.add(partition);
+    }
+  }
+
+  private static long drainedMillis(Rendezvous.Reader reader, @Nullable Offer offer) {
+    return Math.max(reader.drainedMillis, offer == null ? 0 : offer.drainedMillis);
   }
 
   private void search(Member member, long expected) {
@@ -99,8 +142,7 @@ final class Whereabouts {
       }
       if (!isPast) {
         notPast.add(partition);
-        areDrained &=
-            Math.max(reader.drainedMillis, offer == null ? 0 : offer.drainedMillis) > arrivedMillis;
+        areDrained &= drainedMillis(reader, offer) > arrivedMillis;
       }
     }
     boolean isCounted = count == expected && highestOrder == expected;
