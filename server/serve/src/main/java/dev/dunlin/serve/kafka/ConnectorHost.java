@@ -2,11 +2,11 @@ package dev.dunlin.serve.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
-import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.room.ClientMemory;
@@ -94,21 +94,14 @@ public final class ConnectorHost implements AutoCloseable {
       return;
     }
     rendezvous.removeDropped(connectors);
-    Ring ring = new Ring(status.roster());
+    PartOwners owners = new PartOwners(connectors, status.roster());
     Set<Duty> duties = new HashSet<>();
     for (Connector connector : connectors.all()) {
       boolean isInFamily = SourceFamily.of(connector, connectors).spansPartitions();
+      List<NodeId> nodes = owners.of(connector);
       List<Integer> parts =
           IntStream.range(0, connector.parts())
-              .filter(part ->
-                  status
-                      .roster()
-                      .shards()
-                      .get(
-                          ring.indexOf(
-                              isInFamily ? SourceFamily.pointOf(connector) : connector.point(part)))
-                      .owner()
-                      .equals(status.node()))
+              .filter(part -> nodes.get(part).equals(status.node()))
               .boxed()
               .toList();
       if (isInFamily) {

@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.serve.kafka.PartOwners;
 import dev.dunlin.serve.kafka.PartStatus;
 import dev.dunlin.serve.kafka.Progress;
 import io.micrometer.core.instrument.Counter;
@@ -53,8 +54,9 @@ final class ConnectorMetrics {
             .orTimeout(READ_MILLIS_MAX, TimeUnit.MILLISECONDS)
             .exceptionally(_ -> Optional.empty())
             .join();
+    PartOwners owners = new PartOwners(new Connectors(connectors, 0), database.status().roster());
     Map<Connector, List<PartStatus>> byConnector =
-        PartStatus.of(connectors, saved.orElse(List.of())).stream()
+        PartStatus.of(connectors, owners.withoutStaleReports(saved.orElse(List.of()))).stream()
             .collect(Collectors.groupingBy(PartStatus::connector));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     byConnector.forEach((connector, parts) -> add(registry, connector, parts, saved.isPresent()));

@@ -21,6 +21,7 @@ import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.serve.kafka.PartOwners;
 import dev.dunlin.serve.kafka.Progress;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Costs;
@@ -332,9 +333,7 @@ final class SessionContext implements BindContext, Catalog {
             session.database().status())
         .find(schema, name)
         .or(() ->
-            new ConnectorListings(
-                    this::confirmed, () -> Waiter.outcome(Progress.readAll(session.database())))
-                .find(schema, name))
+            new ConnectorListings(this::confirmed, this::connectorProgress).find(schema, name))
         .or(() -> postgresCatalog().virtualRelation(schema, name))
         .or(() ->
             name.endsWith("_seq") ? sequence(Schemas.fullName(schema, name)) : Optional.empty());
@@ -532,5 +531,11 @@ final class SessionContext implements BindContext, Catalog {
     Duration sinceEpoch = Duration.between(Instant.EPOCH, instant);
     return new Expr.Literal(
         Type.TIMESTAMPTZ, sinceEpoch.dividedBy(ChronoUnit.MICROS.getDuration()));
+  }
+
+  private List<Progress> connectorProgress() {
+    List<Progress> saved = Waiter.outcome(Progress.readAll(session.database()));
+    return new PartOwners(confirmed().connectors(), session.database().status().roster())
+        .withoutStaleReports(saved);
   }
 }
