@@ -306,6 +306,36 @@ class UpstreamChecksTest {
   }
 
   @Test
+  void soDoesARowThatLeftItsKeyUnderAnIndexThatNoCheckSaw() throws Exception {
+    rig.createTopic(PREFIX + ".public.up_fleeting", 1);
+    follow("fleeting", PLAIN);
+    upstream(
+        """
+        BEGIN; INSERT INTO up_fleeting VALUES (1, 1); CREATE UNIQUE INDEX passing ON up_fleeting (n);
+        ALTER TABLE up_fleeting REPLICA IDENTITY USING INDEX passing; UPDATE up_fleeting SET id = 2;
+        ALTER TABLE up_fleeting REPLICA IDENTITY DEFAULT; DROP INDEX passing; COMMIT\
+        """);
+    awaitStall("fleeting", "key (1) is not in the database");
+  }
+
+  @Test
+  void aSourceThatMayNotCompareSaysSoAndThenFindsADefaultInPlaceOfAnyNull() throws Exception {
+    String topic = PREFIX + ".public.up_private";
+    Rig.await(() -> rig.end(topic), 1L);
+    rig.send(topic, 0, "{'id':1}", "{'op':'u','after':{'id':1,'n':30}}");
+    upstream("CREATE USER onlooker PASSWORD '" + login.get("PGPASSWORD") + "'");
+    rig.sql("CREATE TABLE up_private (id INT PRIMARY KEY, n DOUBLE PRECISION)");
+    rig.sql(
+        "CREATE SOURCE up_private INTO up_private WITH (%s)"
+            .formatted(
+                options("shop", topic)
+                    .replaceFirst("database_username = '\\w+'", "database_username = 'onlooker'")));
+    awaitStall("private", "Grant");
+    upstream("GRANT pg_read_all_data TO onlooker");
+    awaitStall("private", "key (1) has another value");
+  }
+
+  @Test
   void aSourceThatWouldTearTransactionsIsRefusedOrStallsUntilThatIsAccepted() throws Exception {
     rig.sql("CREATE TABLE up_torn " + PLAIN);
     String create =

@@ -11,6 +11,7 @@ import dev.dunlin.serve.upstream.UpstreamDatabase;
 import dev.dunlin.serve.upstream.UpstreamRows;
 import dev.dunlin.serve.upstream.UpstreamTable;
 import java.lang.System.Logger.Level;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,16 +26,28 @@ import org.jspecify.annotations.Nullable;
 final class RowWatch {
   private static final System.Logger LOG = System.getLogger(RowWatch.class.getName());
   private static final long RETRY_MILLIS = 60_000;
+  private static final long DENIED_RETRY_MILLIS = 5_000;
 
   private final Shift shift;
   private final Connector source;
   private @Nullable Future<Optional<Finding>> running;
   private long startAtMillis = Shift.nowMillis();
   private String lastFailure = "";
+  private volatile boolean isDenied;
 
   RowWatch(Shift shift, Connector source) {
     this.shift = shift;
     this.source = source;
+  }
+
+  /** Present while a comparison is due, and the database does not allow it. */
+  Optional<Finding> denial() {
+    return isDenied
+        ? Optional.of(
+            Check.ROWS.found(
+                "only its rows can tell whether the table is right, and the source may not read all of the database's",
+                "Grant its user SELECT on that table, and BYPASSRLS if that has a policy."))
+        : Optional.empty();
   }
 
   /** Gives the options to log once a comparison has ended. It never waits. */
@@ -83,11 +96,21 @@ final class RowWatch {
     if (rows.hasKey()) {
       RowComparison comparison = new RowComparison(shift, local, rows, slot);
       FutureTask<Optional<Finding>> task =
-          new FutureTask<>(
-              () -> isFirst ? comparison.compareAll() : Optional.of(comparison.watchPartitions()));
+          new FutureTask<>(() -> {
+            awaitRight(rows);
+            return isFirst ? comparison.compareAll() : Optional.of(comparison.watchPartitions());
+          });
       running = task;
       Thread.startVirtualThread(task);
     }
+  }
+
+  private void awaitRight(UpstreamRows rows) throws SQLException {
+    while (!rows.mayRead()) {
+      isDenied = true;
+      shift.pause(DENIED_RETRY_MILLIS);
+    }
+    isDenied = false;
   }
 
   private boolean mustBeEqual(Relation.Table local) {

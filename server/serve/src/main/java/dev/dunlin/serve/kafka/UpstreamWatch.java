@@ -125,6 +125,7 @@ final class UpstreamWatch {
                     .or(() ->
                         Optional.of(checks.misfits(latest, local))
                             .filter(misfits -> !misfits.isEmpty())
+                            .or(() -> rows.denial().map(List::of))
                             .map(unchecked::stall))
                     .map(failure -> "reading goes on, but " + Outcomes.describe(failure)));
   }
@@ -144,7 +145,12 @@ final class UpstreamWatch {
                 .flatMap(some -> some)
                 .toList());
     if (changes.isEmpty()) {
-      old.next(table, local).ifPresent(next -> save(Option.TABLE_BASELINE, next.text()));
+      old.next(table, local)
+          .ifPresent(next ->
+              save(
+                  old.wasRedefined(table)
+                      ? Map.of(Option.TABLE_BASELINE, next.text(), Option.COMPARISON_DUE, "true")
+                      : Map.of(Option.TABLE_BASELINE, next.text())));
     }
     return changes;
   }

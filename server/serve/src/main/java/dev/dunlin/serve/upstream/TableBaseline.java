@@ -26,6 +26,8 @@ import tools.jackson.databind.json.JsonMapper;
  * @param stamps for each publication, by name: see {@link UpstreamTable.Publication#stamp}
  * @param otherKeys see {@link UpstreamTable#otherKeys}
  * @param truncatedBy the transaction of the last truncate that the source has applied, or 0
+ * @param definitions as {@code files}: see {@link UpstreamTable.Member#changedBy}. Baselines before
+ *     format 8 lack it
  */
 public record TableBaseline(
     long oid,
@@ -36,7 +38,8 @@ public record TableBaseline(
     Map<Long, Long> links,
     Map<String, String> stamps,
     List<String> otherKeys,
-    long truncatedBy) {
+    long truncatedBy,
+    @Nullable Map<Long, Long> definitions) {
   /**
    * See {@link UpstreamTable.Column}.
    *
@@ -66,6 +69,8 @@ public record TableBaseline(
     }
     Map<Long, Long> links = new TreeMap<>();
     upstream.members().forEach(member -> links.put(member.oid(), member.linkedBy()));
+    Map<Long, Long> definitions = new TreeMap<>();
+    upstream.members().forEach(member -> definitions.put(member.oid(), member.changedBy()));
     Map<String, String> stamps = new TreeMap<>();
     upstream.publications().forEach(each -> stamps.put(each.name(), each.stamp()));
     return new TableBaseline(
@@ -77,7 +82,8 @@ public record TableBaseline(
         links,
         stamps,
         upstream.otherKeys(),
-        0);
+        0,
+        definitions);
   }
 
   public static Optional<TableBaseline> of(Connector source) {
@@ -108,7 +114,8 @@ public record TableBaseline(
         links,
         stamps,
         otherKeys,
-        Integer.toUnsignedLong((int) transaction));
+        Integer.toUnsignedLong((int) transaction),
+        definitions);
   }
 
   /** What has happened since that may have changed rows with no event. */
@@ -166,6 +173,18 @@ public record TableBaseline(
                 "a unique index of %s was made, changed or dropped, and may have been its replica identity for a while"
                     .formatted(now.name()),
                 "If so, rows that left their keys then are still here."));
+  }
+
+  /**
+   * Whether the table or a partition was altered, and kept its file. That is the only trace of an
+   * index that was made, used as the replica identity and dropped, but a mere GRANT leaves it too.
+   */
+  public boolean wasRedefined(UpstreamTable now) {
+    Map<Long, Long> old = definitions == null ? Map.of() : definitions;
+    return now.members().stream()
+        .filter(member -> files.getOrDefault(member.oid(), -1L) == member.file())
+        .anyMatch(
+            member -> old.getOrDefault(member.oid(), member.changedBy()) != member.changedBy());
   }
 
   /** The columns whose names have gone to other local ones, by renames or a drop. */

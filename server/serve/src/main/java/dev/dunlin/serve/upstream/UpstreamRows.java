@@ -3,6 +3,7 @@ package dev.dunlin.serve.upstream;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.Type.Kind;
 import dev.dunlin.expr.TextFormat;
@@ -28,15 +29,19 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows of PostgreSQL's table, to compare them with the copy's. They have only the columns
- * whose values must be the same on both sides. Each call takes a connection of its own.
+ * Reads rows of PostgreSQL's table, to compare them with the copy's. They have only the values that
+ * must be the same on both sides. Each call takes a connection of its own.
  */
 public final class UpstreamRows {
   /** Of a text outside the key, only so many are read. */
   private static final int CHARACTERS_MAX = 100;
+
+  /** It stands for a value that is not compared. */
+  private static final String SOME_VALUE = "";
 
   private static final Set<Kind> INTEGERS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
 
@@ -50,6 +55,9 @@ public final class UpstreamRows {
   /** The quoted names, by the places in the copy. */
   private final Map<Integer, String> columns = new TreeMap<>();
 
+  /** The same for the columns of other types, of which only the NULLs are compared. */
+  private final Map<Integer, String> inexact = new TreeMap<>();
+
   /** {@code leftOut} is a column of the copy that gets its values elsewhere. */
   public UpstreamRows(
       UpstreamDatabase database, UpstreamTable table, Relation.Table local, OptionalInt leftOut) {
@@ -58,8 +66,9 @@ public final class UpstreamRows {
     this.local = local;
     for (UpstreamTable.Column column : table.columnsFollowedBy(local)) {
       int place = column.placeIn(local).orElseThrow();
-      if (place != leftOut.orElse(-1) && isExact(column, local.types().get(place))) {
-        columns.put(place, '"' + column.name().replace("\"", "\"\"") + '"');
+      if (place != leftOut.orElse(-1)) {
+        (isExact(column, local.types().get(place)) ? columns : inexact)
+            .put(place, '"' + column.name().replace("\"", "\"\"") + '"');
       }
     }
   }
@@ -67,6 +76,19 @@ public final class UpstreamRows {
   /** If not, nothing can be read. */
   public boolean hasKey() {
     return !local.primaryKey().isEmpty() && columns.keySet().containsAll(local.primaryKey());
+  }
+
+  /** Whether the database's user may select all rows. */
+  public boolean mayRead() throws SQLException {
+    try {
+      var _ = after(List.of(), 0);
+      return true;
+    } catch (SQLException error) {
+      if (SqlState.PERMISSION_DENIED.equals(error.getSQLState())) {
+        return false;
+      }
+      throw error;
+    }
   }
 
   /** So many rows in the order of their keys. An empty key is before all. */
@@ -88,7 +110,10 @@ public final class UpstreamRows {
 
   /** The name of a column in which a row of the copy has another value. */
   public Optional<String> difference(Row theirs, List<@Nullable Object> ours) {
-    return columns.keySet().stream()
+    // Some values arrive as NULL by right, such as JSON's null.
+    return Stream.concat(
+            columns.keySet().stream(),
+            inexact.keySet().stream().filter(c -> theirs.cells().get(c) == null))
         .filter(c -> !isSame(theirs.cells().get(c), ours.get(c)))
         .findFirst()
         .map(c -> local.fields().get(c).name());
@@ -134,7 +159,7 @@ public final class UpstreamRows {
   public List<@Nullable Object> comparedCells(List<@Nullable Object> row) {
     List<@Nullable Object> cells = new ArrayList<>();
     for (int c = 0; c < row.size(); c++) {
-      Object cell = columns.containsKey(c) ? row.get(c) : null;
+      Object cell = columns.containsKey(c) || row.get(c) == null ? row.get(c) : SOME_VALUE;
       // A character may take two of Java's.
       cells.add(
           cell instanceof String text && !local.primaryKey().contains(c)
@@ -156,6 +181,9 @@ public final class UpstreamRows {
             local.primaryKey().contains(place)
                 ? ", t.%s::text".formatted(name)
                 : ", left(t.%s::text, %d)".formatted(name, CHARACTERS_MAX)));
+    inexact
+        .values()
+        .forEach(name -> select.append(", nullif(num_nonnulls(t.%s), 0)".formatted(name)));
     SequencedMap<List<@Nullable Object>, Row> rows = new LinkedHashMap<>();
     for (List<@Nullable String> texts :
         query("%s FROM %s t %s".formatted(select, table.name(), clauses), values)) {
@@ -164,6 +192,9 @@ public final class UpstreamRows {
       for (int c = 0; c < local.fields().size(); c++) {
         String text = columns.containsKey(c) ? texts.get(next++) : null;
         cells.add(text == null ? null : parse(c, text));
+      }
+      for (int c : inexact.keySet()) {
+        cells.set(c, texts.get(next++) == null ? null : SOME_VALUE);
       }
       rows.put(keyOf(cells), new Row(cells, requireNonNull(texts.getFirst())));
     }
