@@ -33,6 +33,10 @@ import java.util.stream.IntStream;
  * out, for the reader to list. Equal timestamps are a <em>tie</em>, for which it stalls. So is an
  * earlier timestamp on a record that only seems to have come later. An entry is dropped once every
  * record that was in Kafka when it was saved has been saved too.
+ *
+ * <p>A record that came while its partition had no reader is a tie whatever its timestamp, since a
+ * reader might have seen another order. So is a database's event whose revision contradicts its
+ * timestamp, since a key that is used again may start at any revision.
  */
 final class KeyOrder {
   // An entry's columns, after those of its key. The digest is of the row's values.
@@ -45,6 +49,7 @@ final class KeyOrder {
   private static final int FIELD_COUNT = 6;
 
   private static final long NO_REVISION = Long.MIN_VALUE;
+  private static final long DELETED = 0;
   private static final int NONE = -1;
 
   private final Relation.Table table;
@@ -100,30 +105,52 @@ final class KeyOrder {
     long[] savedVersions = values(all, SAVED_VERSION);
     long[] digests = values(all, DIGEST);
     long[] isTie = values(all, IS_TIE);
+    boolean isOrdered = piece.beatsTombstones();
     long[] appendedAfter = piece.appendedAfterVersions();
     for (int row = 0; row < rows.size(); row++) {
       int entry = storedCount + row;
       int last = newest[first[entry]];
       if (last == NONE) {
         newest[first[entry]] = entry;
-      } else if (revisions[entry] != revisions[last]
-          && Math.min(revisions[entry], revisions[last]) != NO_REVISION) {
-        // The table itself keeps the higher revision.
-        newest[first[entry]] = revisions[entry] > revisions[last] ? entry : last;
-      } else {
-        boolean mayBeOlder =
-            partitions[entry] != partitions[last] && appendedAfter[row] < savedVersions[last];
-        boolean seemsLater = Math.abs(appendedAfter[row]) >= savedVersions[last];
-        if (mayBeOlder && !seemsLater && timestamps[entry] < timestamps[last]) {
-          outdated.set(row);
+        continue;
+      }
+      boolean hasMoved = partitions[entry] != partitions[last];
+      int byTime = Long.compare(timestamps[entry], timestamps[last]);
+      boolean hasRevisions = Math.min(revisions[entry], revisions[last]) != NO_REVISION;
+      boolean mayStartAgain = isOrdered && (!hasMoved || digests[last] == DELETED);
+      if (hasRevisions && revisions[entry] != revisions[last] && !mayStartAgain) {
+        // The table itself keeps the higher revision, which is wrong if the key was used again.
+        boolean isHigher = revisions[entry] > revisions[last];
+        boolean isInDoubt = isOrdered && (isTie[last] != 0 || (isHigher ? byTime < 0 : byTime > 0));
+        isTie[entry] = isInDoubt ? 1 : 0;
+        newest[first[entry]] = isHigher || isInDoubt ? entry : last;
+        continue;
+      }
+      long stamp = Math.abs(appendedAfter[row]);
+      boolean seemsLater = (stamp & ~Mutation.Sourced.UNWATCHED) >= savedVersions[last];
+      boolean mayBeOlder = hasMoved && (appendedAfter[row] < 0 || !seemsLater);
+      boolean revisionsDecide =
+          piece.winsTies()
+              || (hasRevisions && (digests[entry] == DELETED || digests[last] == DELETED));
+      boolean isUnwatched = stamp >= Mutation.Sourced.UNWATCHED && !seemsLater && !revisionsDecide;
+      boolean isOutdated = mayBeOlder && !seemsLater && byTime < 0;
+      boolean staysTied = isTie[last] != 0 && (byTime == 0 || isOrdered || isUnwatched);
+      boolean isInDoubt =
+          mayBeOlder
+              && digests[entry] != digests[last]
+              && (isUnwatched || (byTime <= 0 && !isOutdated));
+      if (isOutdated) {
+        outdated.set(row);
+        if (!isInDoubt) {
           continue;
         }
-        boolean staysTied = isTie[last] != 0 && timestamps[entry] == timestamps[last];
-        boolean isInDoubt =
-            mayBeOlder && digests[entry] != digests[last] && timestamps[entry] <= timestamps[last];
-        isTie[entry] = staysTied || isInDoubt ? 1 : 0;
-        newest[first[entry]] = entry;
+        // The other record keeps the key, so the tie is a copy of its entry.
+        for (long[] field : List.of(partitions, timestamps, revisions, digests)) {
+          field[entry] = field[last];
+        }
       }
+      isTie[entry] = staysTied || isInDoubt ? 1 : 0;
+      newest[first[entry]] = entry;
     }
 
     long[] weights = new long[all.size()];
@@ -210,7 +237,7 @@ final class KeyOrder {
     // A revision such as now() gives only the order of reading.
     boolean hasRevisions =
         revision.isPresent() && table.defaults().get(revision.getAsInt()) instanceof Expr.Literal;
-    fields[TIMESTAMP] = piece.timestamps();
+    fields[TIMESTAMP] = piece.timestamps().clone();
     for (int row = 0; row < rows.size(); row++) {
       fields[PARTITION][row] = partitions[row] & ((1L << Mutation.Sourced.PARTITION_BITS) - 1);
       fields[SAVED_VERSION][row] = version;
@@ -218,7 +245,7 @@ final class KeyOrder {
           hasRevisions && rows.column(revision.getAsInt()).cell(row) instanceof Long given
               ? given
               : NO_REVISION;
-      fields[DIGEST][row] = rows.weights()[row] < 0 ? 0 : digests[row];
+      fields[DIGEST][row] = rows.weights()[row] < 0 ? DELETED : digests[row];
     }
     List<Column> columns = Arrays.stream(fields).<Column>map(LongColumn::new).toList();
     return Batch.inserts(Lists.concat(rows.columns(table.primaryKey()), columns), rows.size());

@@ -25,6 +25,7 @@ public final class MutationCodec {
   private static final byte JOINED_DELETE = 24;
   private static final byte NUMBERED_INSERT = 25;
   private static final byte ORDERED_SOURCED = 119;
+  private static final byte ORDERED_STAMPED_SOURCED = 120;
 
   private MutationCodec() {}
 
@@ -40,7 +41,7 @@ public final class MutationCodec {
               });
       case Mutation.CompareAndSet _ -> out.writeByte(COMPARE_AND_SET);
       case Mutation.Sourced sourced when sourced.settledVersion().isPresent() ->
-          out.writeByte(STAMPED_SOURCED)
+          out.writeByte(sourced.beatsTombstones() ? ORDERED_STAMPED_SOURCED : STAMPED_SOURCED)
               .writeInt(sourced.source())
               .writeBoolean(sourced.passes())
               .writeBoolean(sourced.winsTies())
@@ -108,14 +109,15 @@ public final class MutationCodec {
               in.readBoolean(),
               OptionalLong.empty(),
               true);
-      case STAMPED_SOURCED ->
+      case STAMPED_SOURCED, ORDERED_STAMPED_SOURCED ->
           new Mutation.Sourced(
               rows,
               in.readInt(),
               in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
-              OptionalLong.of(in.readLong()));
+              OptionalLong.of(in.readLong()),
+              tag == ORDERED_STAMPED_SOURCED);
       case INSERT -> new Mutation.Insert(rows, in.readBoolean());
       case NUMBERED_INSERT ->
           new Mutation.Insert(

@@ -19,6 +19,7 @@ import java.util.TreeMap;
  * view's text stays as it was written: its {@link Relation.PlainView.Input}s say what it means now.
  */
 public final class Renaming {
+  private final Relation before;
   private final String oldName;
   private final String newName;
   private final List<String> oldKey;
@@ -27,6 +28,7 @@ public final class Renaming {
 
   /** A column has the same place in both lists. */
   public Renaming(Relation before, String newName, List<Field> newFields) {
+    this.before = before;
     oldName = before.name();
     this.newName = newName;
     newColumns = newFields.stream().map(Field::name).toList();
@@ -102,7 +104,9 @@ public final class Renaming {
       String column = end < 0 ? null : columns.get(entry.substring(0, end).strip());
       if (column == null) {
         // A column that comes to a dropped one's name with entries of its own keeps only those.
-        if (!keepsDropped || named.stream().map(columns::get).noneMatch(columnOf(entry)::equals)) {
+        if (!keepsDropped
+            || (named.stream().map(columns::get).noneMatch(columnOf(entry)::equals)
+                && !isDisplaced(columnOf(entry), connector))) {
           entries.add(entry);
         }
       } else if ((isName && Field.isDropped(column))
@@ -117,6 +121,8 @@ public final class Renaming {
         entries.add(
             successorOf(column, connector)
                 .filter(name -> !named.contains(name))
+                .filter(name ->
+                    !displaces(newColumns.indexOf(name), newColumns.indexOf(column), connector))
                 .map(name -> name + entry.substring(end))
                 .orElse(entry));
       }
@@ -126,6 +132,21 @@ public final class Renaming {
 
   private static String columnOf(String entry) {
     return entry.substring(0, Math.max(0, entry.indexOf(':'))).strip();
+  }
+
+  /** Whether this is a dropped column's name, and now goes to one that does not stand for that. */
+  private boolean isDisplaced(String name, Connector source) {
+    return columns.containsValue(name)
+        && FormerNames.of(source).reversed().stream()
+            .filter(former -> former.name().equals(name))
+            .limit(1)
+            .anyMatch(former -> displaces(newColumns.indexOf(name), former.column(), source));
+  }
+
+  private boolean displaces(int column, int dropped, Connector source) {
+    return column < before.fields().size()
+        && before instanceof Relation.Table table
+        && FormerNames.displaces(source, table, column, dropped);
   }
 
   /** The column that has already taken a name which a dropped one once had. */

@@ -11,6 +11,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records that change or delete a stored row must never leave it there in silence. */
 @ExtendWith(SharedRig.class)
@@ -240,9 +242,12 @@ class CorrectionsTest {
     }
   }
 
-  @Test
-  void aKeyThatADatabaseInsertsAgainBeatsItsTombstone(Rig rig) throws Exception {
-    Feed feed = Feed.create(rig, "reused", 1, REVISED, DEBEZIUM + ", unchecked = 'all'");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aKeyThatADatabaseInsertsAgainBeatsItsTombstone(int partitions, Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(
+            rig, "reused_" + partitions, partitions, REVISED, DEBEZIUM + ", unchecked = 'all'");
     String event = "{'op':'%s','%s':%s,'source':{'connector':'mysql','db':'shop'}}";
     for (int id = 1; id <= 2; id++) {
       String row = "{'id':" + id + ",'rev':%d,'amount':7}";

@@ -210,6 +210,34 @@ class MigratedSourceTest {
   }
 
   @Test
+  void aDroppedColumnsValuesDoNotFillAnotherThatGetsItsName(Rig rig) throws Exception {
+    String columns = "(id INT PRIMARY KEY, a INT, b BIGINT, c INT, d BIGINT DEFAULT 0)";
+    Feed feed = Feed.create(rig, "displaced", 1, columns, ", paths = 'c: m.x'");
+    for (String step : List.of("DROP a", "RENAME b TO a", "DROP c", "RENAME d TO c")) {
+      rig.sql("ALTER TABLE displaced " + step);
+    }
+    feed.send(1, "{'id':1,'a':1}");
+    feed.send(2, "{'id':2,'a':1,'b':2,'m':{'x':3}}");
+    rig.sql(feed.awaitStallAt(0, "was renamed"));
+    assertThat(feed.rows()).containsExactly("1|null|0", "2|2|0");
+  }
+
+  @Test
+  void debeziumsEventsWaitAfterEachSwapOfNamesUntilTheTableIsAccepted(Rig rig) throws Exception {
+    String columns = "(id INT PRIMARY KEY, net INT, gross INT)";
+    Feed feed = Feed.create(rig, "swapped_event", 1, columns, ", format = 'debezium'");
+    for (int id = 1; id <= 2; id++) {
+      for (String step : List.of("net TO spare", "gross TO net", "spare TO gross")) {
+        rig.sql("ALTER TABLE swapped_event RENAME " + step);
+      }
+      feed.event(0, id, "c", null, "{'id':" + id + ",'net':10,'gross':12}");
+      rig.sql(feed.awaitStallAt(id - 1, "was renamed"));
+      rig.awaitRead("swapped_event");
+    }
+    assertThat(feed.rows()).containsExactly("1|12|10", "2|10|12");
+  }
+
+  @Test
   void anotherColumnsPathDoesNotHideAFormerName(Rig rig) throws Exception {
     Feed feed =
         Feed.create(

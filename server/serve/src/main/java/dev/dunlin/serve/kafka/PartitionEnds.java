@@ -1,16 +1,12 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 
 /**
@@ -21,19 +17,6 @@ final class PartitionEnds {
   /** Most transactions are shorter, and are then no cause for alarm. */
   private static final long OPEN_MILLIS_MAX = 10_000;
 
-  /** For each partition. A reader that lags for longer then knows less of when records came. */
-  private static final int PAST_ENDS_MAX = 600;
-
-  private static final int SAVED_ENDS_MAX = 16;
-
-  /**
-   * A partition's end leaves out records that a follower lacks. By default, its leader gives up on
-   * that follower within this time.
-   */
-  static final long HIDDEN_MILLIS_MAX = 45_000;
-
-  private record Look(long version, long clockMillis) {}
-
   private record Open(long offset, long sinceMillis) {}
 
   private final Shift shift;
@@ -41,47 +24,22 @@ final class PartitionEnds {
   private final Map<Integer, Open> openTransactions = new HashMap<>();
   private Map<Integer, Long> readable = Map.of();
 
-  /**
-   * For each partition and each end that it has had, a version that was finished by then. The
-   * reader that makes a {@link JointCommit} reads it too.
-   */
-  private final Map<Integer, NavigableMap<Long, Look>> pastEnds = new ConcurrentHashMap<>();
+  private final Map<Integer, RecordArrivals> arrivals = new HashMap<>();
 
   PartitionEnds(Shift shift, Topic topic) {
     this.shift = shift;
     this.topic = topic;
-    shift.parts.forEach(this::recall);
+    // One connector stamps all its events, and keys move to an added partition in a known order.
+    Set<Integer> unordered =
+        shift.connector.format().equals("debezium")
+            ? Set.of()
+            : Offsets.startsOf(shift.connector).keySet();
+    shift.parts.forEach(part ->
+        arrivals.put(part, new RecordArrivals(shift.pastEnds(part), unordered.contains(part))));
   }
 
-  /**
-   * The ends that tell when the records from an offset on came, for the next reader. Each is an
-   * offset, a version and a time.
-   */
-  String pastFrom(int part, long offset) {
-    NavigableMap<Long, Look> past = pastOf(part);
-    return past
-        .tailMap(Objects.requireNonNullElse(past.floorKey(offset), offset))
-        .entrySet()
-        .stream()
-        .limit(SAVED_ENDS_MAX)
-        .map(end ->
-            end.getKey() + ":" + end.getValue().version() + ":" + end.getValue().clockMillis())
-        .collect(Collectors.joining(","));
-  }
-
-  private void recall(int part) {
-    String saved = shift.pastEnds(part);
-    if (saved == null || saved.isEmpty()) {
-      return;
-    }
-    for (String end : saved.split(",", -1)) {
-      long[] numbers = Stream.of(end.split(":", -1)).mapToLong(Long::parseLong).toArray();
-      pastOf(part).put(numbers[0], new Look(numbers[1], numbers[2]));
-    }
-  }
-
-  private NavigableMap<Long, Look> pastOf(int part) {
-    return pastEnds.computeIfAbsent(part, _ -> new ConcurrentSkipListMap<>());
+  RecordArrivals arrivalsOf(int part) {
+    return requireNonNull(arrivals.get(part));
   }
 
   void look() {
@@ -91,13 +49,7 @@ final class PartitionEnds {
         topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     readable = topic.offsets(shift.parts, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
     shift.sawEnds(written);
-    written.forEach((part, end) -> {
-      NavigableMap<Long, Look> past = pastOf(part);
-      past.put(end, new Look(version, System.currentTimeMillis()));
-      if (past.size() > PAST_ENDS_MAX) {
-        past.pollFirstEntry();
-      }
-    });
+    written.forEach((part, end) -> arrivalsOf(part).note(end, version, System.currentTimeMillis()));
     readable.forEach((part, offset) -> {
       Open known = openTransactions.remove(part);
       if (offset < written.getOrDefault(part, 0L)) {
@@ -108,22 +60,6 @@ final class PartitionEnds {
                 : new Open(offset, Shift.nowMillis()));
       }
     });
-  }
-
-  /**
-   * A version that was finished before Kafka had this record, or 0. It is negated if the record is
-   * so recent that Kafka may have been hiding it then.
-   */
-  long appendedAfterVersion(ConsumerRecord<byte[], byte[]> record) {
-    NavigableMap<Long, Look> past = pastEnds.get(record.partition());
-    Map.Entry<Long, Look> end = past == null ? null : past.floorEntry(record.offset());
-    if (end == null) {
-      return 0;
-    }
-    Look look = end.getValue();
-    return look.clockMillis() - record.timestamp() < HIDDEN_MILLIS_MAX
-        ? -look.version()
-        : look.version();
   }
 
   Map<Integer, Long> readable() {

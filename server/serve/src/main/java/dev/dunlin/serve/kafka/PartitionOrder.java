@@ -86,7 +86,7 @@ final class PartitionOrder {
       sampleAtMillis = Shift.nowMillis() + SAMPLE_MILLIS;
       // Kafka may yet show records that it had when a later version was finished.
       pastVersions.put(Shift.nowMillis(), shift.database.status().version());
-      var old = pastVersions.floorEntry(Shift.nowMillis() - PartitionEnds.HIDDEN_MILLIS_MAX);
+      var old = pastVersions.floorEntry(Shift.nowMillis() - RecordArrivals.HIDDEN_MILLIS_MAX);
       if (old == null) {
         return;
       }
@@ -110,7 +110,7 @@ final class PartitionOrder {
             SqlState.VERSION_TOO_OLD,
             "keys have moved between the topic's partitions, and nothing tells which of two records is the newer")
         .withDetail(
-            "The key (%s) has different records in two partitions. The one that was read last has the timestamp %s, which is not the later one, and is in partition %s. Send its right value again, and each key to one partition. To go on, though such rows may be outdated, use %s"
+            "The key (%s) has different records in two partitions. One has the timestamp %s, and is in partition %s. Send its right value again, and each key to one partition. To go on, though such rows may be outdated, use %s"
                 .formatted(
                     keyText,
                     cells.get(key.size() + 1),

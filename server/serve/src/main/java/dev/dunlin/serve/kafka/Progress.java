@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     in its topic
  * @param rewinds how often the partition had been rewound
  * @param error the last, which stays when the part has got over it
- * @param pastEnds see {@link PartitionEnds#pastFrom}
+ * @param pastEnds see {@link RecordArrivals#textFrom}
  */
 public record Progress(
     int connector,

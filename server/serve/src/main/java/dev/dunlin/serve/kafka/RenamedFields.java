@@ -10,6 +10,7 @@ import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.FieldNames;
 import dev.dunlin.serve.json.FieldPaths;
 import dev.dunlin.serve.json.JsonRow;
+import dev.dunlin.serve.upstream.Check;
 import dev.dunlin.sql.syntax.Names;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -42,6 +43,13 @@ final class RenamedFields {
   /** The columns whose paths may be a dropped one's, and hide the fields with their own names. */
   private final Set<Integer> heirs = new HashSet<>();
 
+  /**
+   * The columns that {@linkplain FormerNames#displaces displace} a dropped one, and may get its
+   * values.
+   */
+  private final List<Integer> unsettledDisplacers;
+
+  private final boolean isDebezium;
   private final List<FieldPaths.Path> paths;
 
   RenamedFields(
@@ -49,9 +57,11 @@ final class RenamedFields {
     this.source = source;
     this.table = table;
     this.paths = paths;
+    isDebezium = source.format().equals("debezium");
     formerNames = FormerNames.of(source);
     paths.forEach(path -> hasPath.set(path.column()));
     List<String> ignoredFields = List.copyOf(ignored);
+    BitSet displacers = new BitSet();
     FieldNames names = new FieldNames(table.fields());
     for (FormerNames.Entry entry : formerNames) {
       int taker = names.columnOf(entry.name());
@@ -61,23 +71,35 @@ final class RenamedFields {
       }
       if (table.fields().get(entry.column()).isDropped()) {
         dropped.add(FieldNames.fold(entry.name()));
+        if (isTaken) {
+          // Only the last column that had the name counts.
+          displacers.set(taker, FormerNames.displaces(source, table, taker, entry.column()));
+        }
         continue;
       }
       if (find(entry.name(), ignoredFields).isEmpty()) {
         renamed.add(entry);
       }
-      // Debezium has no paths, and its tables must have their database's names.
-      if (isTaken && !hasPath.get(entry.column()) && !source.format().equals("debezium")) {
+      if (isTaken && !isSettled(entry.column())) {
         reused.add(entry);
       }
     }
     hasPath.stream()
+        .filter(c -> !displacers.get(c))
         .filter(c -> find(nameOf(c), ignoredFields).isEmpty())
         .filter(c ->
             isOfDroppedColumn(nameOf(c))
                 || formerNames.stream()
                     .anyMatch(entry -> entry.column() == c && isOfDroppedColumn(entry.name())))
         .forEach(heirs::add);
+    unsettledDisplacers = displacers.stream().filter(c -> !isSettled(c)).boxed().toList();
+  }
+
+  /** Whether the user has said which field a column takes. Debezium's events have no paths. */
+  private boolean isSettled(int column) {
+    return isDebezium
+        ? FormerNames.isAccepted(source, table, column) || new Unchecked(source).has(Check.COLUMNS)
+        : hasPath.get(column);
   }
 
   static boolean isStall(SqlException error) {
@@ -92,7 +114,7 @@ final class RenamedFields {
   void check(JsonRow row) {
     for (FormerNames.Entry entry : reused) {
       if (find(entry.name(), row.fieldNames()).isPresent()) {
-        throw stallAtReuse(entry, row);
+        throw isDebezium ? stallOfEvents(entry.name()) : stallAtReuse(entry, row);
       }
     }
     for (FormerNames.Entry entry : renamed) {
@@ -109,6 +131,11 @@ final class RenamedFields {
             field.get(),
             "the column is now \"%s\"".formatted(nameOf(entry.column())),
             remedy(field.get(), entry.column(), row));
+      }
+    }
+    for (int column : unsettledDisplacers) {
+      if (row.has(column)) {
+        throw isDebezium ? stallOfEvents(nameOf(column)) : stallAtDisplacer(column, row);
       }
     }
     for (int heir : heirs) {
@@ -158,6 +185,27 @@ final class RenamedFields {
                     withPaths(oldNames.map(entry -> pathFor(entry, row)))));
   }
 
+  private SqlException stallAtDisplacer(int column, JsonRow row) {
+    Stream<FormerNames.Entry> oldNames =
+        formerNames.stream()
+            .filter(entry -> entry.column() == column && !entry.name().equals(nameOf(column)));
+    return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
+        .withDetail(
+            "The column \"%s\" has the name of one that was dropped. If the records use the new name, go on with %s. If they use the old one, go on with %s"
+                .formatted(
+                    nameOf(column),
+                    withPaths(
+                        Stream.of(pathFor(new FormerNames.Entry(column, nameOf(column)), row))),
+                    withPaths(oldNames.map(entry -> pathFor(entry, row)))));
+  }
+
+  private SqlException stallOfEvents(String name) {
+    return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
+        .withDetail(
+            "The name \"%s\" has gone to another column. Give each column the name that the unread events have for it, and go on with %s"
+                .formatted(name, Offsets.alterStatement(source, Option.ACCEPT_TABLE, "true")));
+  }
+
   /** Whether a column with no path has a reused name, though none has taken its own. */
   private boolean endsChain(int column) {
     return !hasPath.get(column)
@@ -193,14 +241,14 @@ final class RenamedFields {
 
   private String remedy(String field, int place, JsonRow row) {
     String column = nameOf(place);
-    if (source.format().equals("debezium")) {
+    if (isDebezium) {
       return "give the column that name for as long as events have it: ALTER TABLE %s RENAME %s TO %s"
           .formatted(
               Names.quoteIfNeeded(table.name()),
               Names.quoteIfNeeded(column),
               Names.quoteIfNeeded(field));
     }
-    if (row.has(place)) {
+    if (row.has(place) || unsettledDisplacers.contains(place)) {
       Stream<String> others =
           source.list(Option.PATHS).stream()
               .filter(entry -> !entry.split(":", 2)[0].strip().equals(column));

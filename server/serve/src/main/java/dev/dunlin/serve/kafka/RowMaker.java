@@ -50,6 +50,7 @@ final class RowMaker {
   private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
   private Instant renewedAt = Instant.EPOCH;
+  private Optional<String> roundedColumn = Optional.empty();
 
   RowMaker(Connector source, Relation.Table table) {
     this.table = table;
@@ -78,6 +79,11 @@ final class RowMaker {
     Instant next = renewedAt.plus(1, ChronoUnit.MICROS);
     renewedAt = now.isAfter(next) ? now : next;
     defaults = RowDefaults.forRepeatable(table, renewedAt);
+  }
+
+  /** A column in which a value was rounded, though no option asks for that. */
+  Optional<String> roundedColumn() {
+    return roundedColumn;
   }
 
   boolean isStamped(int column) {
@@ -199,6 +205,11 @@ final class RowMaker {
         : !rounds && ExactValues.isRounded(type, text, cell)) {
       throw ExactValues.rounded(type)
           .withDetail("To round such values, set the source's option extra_decimals to round.");
+    }
+    if (checksOnlyDeclaredScales
+        && roundedColumn.isEmpty()
+        && ExactValues.isRounded(type, text, cell)) {
+      roundedColumn = Optional.of(table.fields().get(column).name());
     }
     OptionalLong instant = ExactValues.instantOf(type, text, cell);
     if (instant.isEmpty()) {

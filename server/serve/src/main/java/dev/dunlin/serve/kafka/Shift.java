@@ -337,7 +337,7 @@ final class Shift implements ReaderHost, SinkHost {
     progress.put(part, row.at(reached, lagAt(part, reached.offset()), row.stalled()));
   }
 
-  /** See {@link PartitionEnds#pastFrom}. */
+  /** See {@link RecordArrivals#textFrom}. */
   @Nullable String pastEnds(int part) {
     return requireNonNull(progress.get(part)).pastEnds();
   }

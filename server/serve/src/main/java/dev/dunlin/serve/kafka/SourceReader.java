@@ -204,7 +204,7 @@ final class SourceReader {
   }
 
   private FamilyWrites.Outcome save(SourceBatch batch, Gathering gathering) {
-    if (joinsAnotherFamily()) {
+    if (joinsAnotherFamily() || logAny(UnaskedRounding.optionsFor(source, decoder.rows))) {
       return FamilyWrites.Outcome.ALTERED;
     }
     movedKeys.checkDeletes(batch);
@@ -244,10 +244,13 @@ final class SourceReader {
   /** Logs the connector's prefix, if a transaction's event shows that the topic's name lacks it. */
   private boolean joinsAnotherFamily() {
     TransactionMark event = transactions.newest();
-    Map<Option, String> learned =
-        event == null || event.order() == 0
-            ? Map.of()
-            : SourceFamily.optionsFor(source, event.prefix());
+    return event != null
+        && event.order() != 0
+        && logAny(SourceFamily.optionsFor(source, event.prefix()));
+  }
+
+  /** Says whether there was anything to log. The batch is then read again. */
+  private boolean logAny(Map<Option, String> learned) {
     if (!learned.isEmpty()) {
       shift.alter(learned);
     }
@@ -351,13 +354,14 @@ final class SourceReader {
     boolean isRunning = !shift.hasStalled() || hasGotOn();
     sent.forEach((part, at) -> {
       if (order.settledVersion().isPresent()) {
-        shift.keepPastEnds(part, ends.pastFrom(part, at.offset()));
+        shift.keepPastEnds(part, ends.arrivalsOf(part).textFrom(at.offset()));
       }
       Optional<String> obstacle =
           ends.obstacle(part, at.offset())
               .or(() -> shift.standstill.obstacle(part, at.offset()))
               .or(shift.upstream::warning)
-              .or(decoder.doubts::warning);
+              .or(decoder.doubts::warning)
+              .or(() -> UnaskedRounding.warning(source));
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
       } else {

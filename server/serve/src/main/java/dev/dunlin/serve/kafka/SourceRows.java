@@ -126,7 +126,12 @@ final class SourceRows {
     int next = cells.length + 2;
     if (stamps.isPresent()) {
       rows.column(next++).addLong(record.timestamp());
-      rows.column(next++).addLong(stamps.get().appendedAfterVersion(record));
+      rows.column(next++)
+          .addLong(
+              stamps
+                  .get()
+                  .arrivalsOf(record.partition())
+                  .appendedAfterVersion(record.offset(), record.timestamp()));
     }
     rows.column(next).add(guard);
     isGuarded |= guard != null;

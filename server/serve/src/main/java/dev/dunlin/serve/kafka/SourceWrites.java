@@ -118,7 +118,10 @@ final class SourceWrites {
       this.winsTies = winsTies;
       this.settledVersion = settledVersion;
       // A database may insert a deleted key again, with any revision.
-      beatsTombstones = isFromDatabase && hasOnePartition && table.options().revision().isPresent();
+      beatsTombstones =
+          isFromDatabase
+              && (hasOnePartition || !winsTies)
+              && table.options().revision().isPresent();
       Map<Long, Long> nextPlaces = new HashMap<>();
       waves =
           new Waves(

@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.FormerNames;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.upstream.Check;
 import dev.dunlin.serve.upstream.EarlierChanges;
@@ -121,6 +122,7 @@ final class UpstreamChecks {
         .flatMap(answer -> answer.settings().prefix())
         .ifPresent(prefix -> learned.putAll(SourceFamily.optionsFor(source, prefix)));
     if (source.option(Option.ACCEPT_TABLE).isPresent()) {
+      learned.putAll(FormerNames.accepted(source, local));
       learned.putAll(
           Map.of(
               Option.ACCEPT_TABLE,
@@ -227,10 +229,10 @@ final class UpstreamChecks {
             settings
                 .flatMap(known -> known.ofColumn(tableName() + "." + column.name()))
                 .ifPresent(faults::add);
-            if (column.type().equals("timestamp")
+            if (column.baseType().equals("timestamp")
                 && settings.filter(DebeziumSettings::hidesTimeUnits).isPresent()) {
               String name = local.fields().get(column.placeIn(local).orElseThrow()).name();
-              new TimeUnits(source).misfit(name, column.typeModifier()).ifPresent(faults::add);
+              new TimeUnits(source).misfit(name, column.baseModifier()).ifPresent(faults::add);
             }
           }
         });

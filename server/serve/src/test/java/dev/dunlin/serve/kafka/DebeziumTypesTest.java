@@ -24,21 +24,9 @@ class DebeziumTypesTest {
   private static final UpstreamTable.Column REAL =
       new UpstreamTable.Column(
           "v", 1, 1, "float4", 700, -1, "float4", -1, false, false, null, List.of());
-  private static final UpstreamTable THEIRS =
-      new UpstreamTable(
-          1,
-          "public.t",
-          false,
-          false,
-          1,
-          List.of(REAL),
-          List.of(),
-          false,
-          List.of(),
-          List.of(),
-          List.of());
   private static final UpstreamChecks.Answers ANSWERS =
-      new UpstreamChecks.Answers(Optional.empty(), Optional.of(THEIRS), false, Optional.empty());
+      new UpstreamChecks.Answers(
+          Optional.empty(), Optional.of(tableOf(REAL)), false, Optional.empty());
 
   @Test
   void aMisfitStopsANewSource() {
@@ -52,6 +40,40 @@ class DebeziumTypesTest {
     UpstreamChecks checks = new UpstreamChecks(OLD);
     assertThat(checks.faults(ANSWERS, LOCAL)).noneMatch(DebeziumTypesTest::isMisfit);
     assertThat(checks.misfits(ANSWERS, LOCAL)).anyMatch(DebeziumTypesTest::isMisfit);
+  }
+
+  @Test
+  void theUnitOfADomainOfTimesIsChecked() {
+    UpstreamTable.Column column =
+        new UpstreamTable.Column(
+            "v", 1, 1, "moment", 20_000, -1, "timestamp", 3, false, false, null, List.of());
+    DebeziumSettings settings =
+        new DebeziumSettings(Map.of("value.converter.schemas.enable", "false"));
+    UpstreamChecks.Answers answers =
+        new UpstreamChecks.Answers(
+            Optional.of(new ConnectApi.Answer(settings, Optional.empty())),
+            Optional.of(tableOf(column)),
+            false,
+            Optional.empty());
+    assertThat(
+            new UpstreamChecks(OLD.with(Map.of(Option.TIMESTAMPS, "micros")))
+                .faults(answers, LOCAL))
+        .anyMatch(finding -> finding.problem().contains("is sent in millis"));
+  }
+
+  private static UpstreamTable tableOf(UpstreamTable.Column column) {
+    return new UpstreamTable(
+        1,
+        "public.t",
+        false,
+        false,
+        1,
+        List.of(column),
+        List.of(),
+        false,
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   private static boolean isMisfit(Finding finding) {

@@ -59,6 +59,19 @@ class RecordValuesTest {
   }
 
   @Test
+  void itThenSaysSoUntilItIsGivenARule() {
+    Connector source = new Connector(1, Connector.Kind.SOURCE, "s", "t", Map.of());
+    Decoder decoder = decoder(Map.of(), Type.TIME);
+    var _ = read(decoder, Type.TIME, "\"12:00:00.123456000\"");
+    assertThat(UnaskedRounding.optionsFor(source, decoder.rows)).isEmpty();
+    var _ = read(decoder, Type.TIME, "\"12:00:00.1234567\"");
+    Connector noted = source.with(UnaskedRounding.optionsFor(source, decoder.rows));
+    assertThat(UnaskedRounding.optionsFor(noted, decoder.rows)).isEmpty();
+    assertThat(UnaskedRounding.warning(noted)).isPresent();
+    assertThat(UnaskedRounding.warning(noted.with(ROUNDING))).isEmpty();
+  }
+
+  @Test
   void elementsAreSpelledAsValuesAre() {
     assertThat(read(EXACT, Type.arrayOf(Type.TIMESTAMP), "[1800000000000, null]"))
         .isEqualTo("{\"2027-01-15 08:00:00\",NULL}");
@@ -114,8 +127,11 @@ class RecordValuesTest {
         read(options, Type.arrayOf(type), "\"{" + text + "}\""));
   }
 
-  /** The cell's text, or the state of its error. */
   private static String read(Map<Option, String> options, Type type, String json) {
+    return read(decoder(options, type), type, json);
+  }
+
+  private static Decoder decoder(Map<Option, String> options, Type type) {
     Relation.Table table =
         new Relation.Table(
             new RelationId(1),
@@ -126,6 +142,11 @@ class RecordValuesTest {
     Decoder decoder =
         new Decoder(new Connector(1, Connector.Kind.SOURCE, "s", "t", options), table);
     decoder.rows.renewDefaults(Instant.EPOCH);
+    return decoder;
+  }
+
+  /** The cell's text, or the state of its error. */
+  private static String read(Decoder decoder, Type type, String json) {
     byte[] value = ("{\"v\": " + json + "}").getBytes(UTF_8);
     ConsumerRecord<byte[], byte[]> record =
         new ConsumerRecord<>(

@@ -3,6 +3,7 @@ package dev.dunlin.plan.connect;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An option in which a source remembers what migrations have changed in its table's columns. */
@@ -24,13 +25,14 @@ final class ColumnNotes {
     if (connector.kind() != Connector.Kind.SOURCE || !connector.relation().equals(table.name())) {
       return connector;
     }
-    List<String> all =
-        Stream.concat(of(connector, option).stream(), more)
-            .distinct()
-            .map(note -> note.column() + ":" + note.text())
-            .toList();
-    return all.isEmpty()
-        ? connector
-        : connector.with(Map.of(option, String.join(Connector.TABLE_SEPARATOR, all)));
+    String all = text(Stream.concat(of(connector, option).stream(), more));
+    return all.isEmpty() ? connector : connector.with(Map.of(option, all));
+  }
+
+  static String text(Stream<Note> notes) {
+    return notes
+        .distinct()
+        .map(note -> note.column() + ":" + note.text())
+        .collect(Collectors.joining(Connector.TABLE_SEPARATOR));
   }
 }

@@ -3,7 +3,9 @@ package dev.dunlin.plan.connect;
 import dev.dunlin.core.Field;
 import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The names that the columns of a source's table have had. Its records may still use them. */
 public final class FormerNames {
@@ -16,6 +18,33 @@ public final class FormerNames {
     return ColumnNotes.of(source, Option.FORMER_NAMES).stream()
         .map(note -> new Entry(note.column(), note.text()))
         .toList();
+  }
+
+  /** The option for a source whose records are said to use the columns' present names. */
+  public static Map<Option, String> accepted(Connector source, Relation table) {
+    Stream<ColumnNotes.Note> names =
+        of(source).stream()
+            .map(entry ->
+                new ColumnNotes.Note(entry.column(), table.fields().get(entry.column()).name()));
+    return Map.of(Option.ACCEPTED_NAMES, ColumnNotes.text(names));
+  }
+
+  /** Whether a column that has had another name had its present one when that was last said. */
+  public static boolean isAccepted(Connector source, Relation table, int column) {
+    return ColumnNotes.of(source, Option.ACCEPTED_NAMES)
+        .contains(new ColumnNotes.Note(column, table.fields().get(column).name()));
+  }
+
+  /**
+   * Whether a column with a dropped one's name has had a field of its own, and so does not stand
+   * for that one. A change of type adds a column, of another type, only to give it that name.
+   */
+  public static boolean displaces(Connector source, Relation.Table table, int column, int dropped) {
+    boolean isChangeOfType =
+        column > dropped
+            && column >= table.fields().size() - table.options().fills().size()
+            && !table.fields().get(column).type().equals(table.fields().get(dropped).type());
+    return !isChangeOfType && of(source).stream().anyMatch(entry -> entry.column() == column);
   }
 
   /** A connector after the columns of {@code before} have become {@code newFields}. */

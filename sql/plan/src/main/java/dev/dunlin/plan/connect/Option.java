@@ -107,6 +107,10 @@ public enum Option {
   TABLES(Use.LEARNED),
   REWINDS(Use.LEARNED),
   FORMER_NAMES(Use.LEARNED),
+  /** See {@link FormerNames#accepted}. */
+  ACCEPTED_NAMES(Use.LEARNED),
+  /** A source with no {@link #EXTRA_DECIMALS} has rounded a value of this column. */
+  ROUNDED_COLUMN(Use.LEARNED),
   FORMER_DEFAULTS(Use.LEARNED),
   KEYS_MOVED(Use.LEARNED),
   SCAN_DUE(Use.LEARNED),

@@ -1,0 +1,24 @@
+package dev.dunlin.serve.kafka;
+
+import static dev.dunlin.plan.Mutation.Sourced.UNWATCHED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RecordArrivalsTest {
+  @Test
+  void everyLaterReaderKnowsWhichRecordsCameWhileThereWasNone() {
+    RecordArrivals first = new RecordArrivals(null, true);
+    first.note(0, 10, 100_000);
+    first.note(1, 11, 105_000);
+    RecordArrivals second = new RecordArrivals(first.textFrom(0), true);
+    second.note(2, 12, 110_000);
+    // Nothing came in this gap.
+    second.note(2, 13, 200_000);
+    second.note(3, 14, 201_000);
+    RecordArrivals third = new RecordArrivals(second.textFrom(0), true);
+    assertThat(LongStream.range(0, 3).map(offset -> third.appendedAfterVersion(offset, 0)))
+        .containsExactly(10L, UNWATCHED | 11, 13L);
+  }
+}
