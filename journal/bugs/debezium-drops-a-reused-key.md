@@ -6,8 +6,9 @@
 
 **Cause.** The new row lost to the tombstone of the old one.
 
-**Fix.** A database's events in one partition are in their true order, so their rows beat any tombstone. A repeated insert is followed by its repeated delete. Topics of several partitions still go by revisions alone.
+**Fix.** A database's events in one partition are in their true order, so their rows beat any tombstone. A repeated insert is followed by its repeated delete.
+With several partitions, that alone would let an old row of a moved key beat its delete. So `KeyOrder` judges an event against another partition's delete by timestamps. If revisions and timestamps disagree otherwise, the key may have been used again, and the source stalls.
 
-**Test.** `CorrectionsTest.aKeyThatADatabaseInsertsAgainBeatsItsTombstone`.
+**Test.** `CorrectionsTest.aKeyThatADatabaseInsertsAgainBeatsItsTombstone`, and `KeyOrderTest`.
 
-**Cost.** A new kind of logged mutation.
+**Cost.** Two new kinds of logged mutation. A killed connector's repeats can stall a source with revisions, if their keys have just moved.

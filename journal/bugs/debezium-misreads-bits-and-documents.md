@@ -12,3 +12,5 @@ The subscription's list of fitting types was not used, since it would refuse pai
 **Test.** `UpstreamChecksTest.aColumnThatWouldGetAnotherValueIsRefused`.
 
 **Cost.** A checked source with such a column stops until that is left out or accepted.
+
+**Left.** An older source [shows as stalled, and reads on](upgrade-stops-a-source-with-a-widened-real.md): `older_source_changes_values`.

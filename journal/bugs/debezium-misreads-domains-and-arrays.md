@@ -7,6 +7,7 @@
 **Cause.** The check and the comparison went by the name of the column's own type.
 
 **Fix.** The catalog's query follows domains and arrays down to the type beneath, and an array is judged by its elements. An array of texts may still go to a `JSONB`.
+The check of a timestamp's unit goes by the type beneath too, which `DebeziumTypesTest` tests.
 
 **Test.** `UpstreamChecksTest.aColumnThatWouldGetAnotherValueIsRefused` and `soDoesOneInATableWhoseKeyIsADomain`.
 

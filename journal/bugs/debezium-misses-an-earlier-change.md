@@ -23,6 +23,6 @@ The baseline now also has the `xmin` of each unique index. That shows a replica 
 
 ## What is left
 
-An object that is made and dropped between two looks leaves no row in the catalog, and the events name only the root table. To know would take an event trigger in the user's database, or a comparison of all rows.
+An object that is made and dropped between two looks leaves no row in the catalog, and the events name only the root table. To know would take an event trigger in the user's database, or a comparison of all rows, which [came later](debezium-misses-what-leaves-no-trace.md).
 The topic and both looks at the catalog are the same as if the row had gone into a default partition and were still there. So no reader of those two can be right in both cases, but by stalling on every partitioned table for ever.
 Ids give the order in which transactions began to write, so one that began before the oldest event and altered the table after it passes for older.

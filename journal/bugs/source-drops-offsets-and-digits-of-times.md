@@ -16,3 +16,8 @@ A record's timestamp is cut to its column's precision. Rounding would let a row 
 **Test.** `RecordValuesTest`, `JsonLinesTest` and `OutsideValuesTest`.
 
 **Cost.** A new source of nanoseconds needs `extra_decimals`. Arrays, and values in unusual forms, are parsed more than once. That was not measured.
+
+## What is left
+
+An older source still rounds: `older_source_changes_values`. A column cannot hold the digits, and to stop or to reject would break a working pipeline at the upgrade.
+It is no longer silent. It logs its first rounding before it saves the row, and shows as stalled until it has `extra_decimals`. `RecordValuesTest` and that script test this.

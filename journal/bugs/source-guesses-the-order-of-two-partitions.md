@@ -10,8 +10,17 @@
 Kafka's admin client cannot ask for a leader's true end. So a record that seems later, but has an earlier timestamp from the last 45 s, is a tie, and entries settle 45 s later.
 Letting the timestamp decide there would have dropped the corrections of a producer whose clock is slow.
 
-**Left.** A new reader does not know when earlier records arrived. It goes by their timestamps, and so may list a record that would have won or stalled.
+After a restart, timestamps still decided between records that a running reader would have seen come in turn. `RecordArrivals` now marks the records that came in a gap between two looks: over 2 s between readers, or 10 s within one. Such a record is a tie, whichever is read last.
+The later timestamp still keeps the row, so `accept_partitions` gives the right table if the clocks were right.
 
-**Test.** `KeyOrderTest`, and three cases of `GrowthTest`.
+**Test.** `KeyOrderTest`, `RecordArrivalsTest`, three cases of `GrowthTest`, and the control of `close_records_go_by_timestamps`, which kills all nodes.
 
 **Cost.** A new kind of store, and one question to all shards for each batch of a keyed topic with several partitions. Entries last about 70 s instead of 20 s. Speed was not measured.
+A producer that spreads a key's records over partitions can stall its source at any outage.
+
+## What is left
+
+A restart can turn a win into a stall. It must: afterwards, a correction from a slow clock and a record that was truly earlier leave the same topic.
+
+Timestamps still decide if the second record comes before a reader has looked since the first was saved. A stall there would stop each key that moves under load, which the manual allows.
+For the same reason, no record of an added partition is marked: each doubling during an outage would stall.

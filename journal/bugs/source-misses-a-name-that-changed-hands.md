@@ -7,8 +7,12 @@
 **Cause.** `RenamedFields` took any path of either column as an answer, compared names exactly, and looked for a former name only if the column had no value.
 
 **Fix.** A column with no path stalls the source at any field with a name that it has lost to another, in any style. A column that has taken another's name stalls it at an unclaimed field with its own former name, even if it has a value. The advice spells paths as the record does.
-A record with only `a`, after `DROP a` and `RENAME b TO a`, still fills the column, since that is just what a change of type looks like.
+A record with only `a`, after `DROP a` and `RENAME b TO a`, stalls it too, and the column gets neither the dropped one's path nor its unit. The exception is a change of type: `b` was added after `a`, with another type.
 
-**Test.** `MigratedSourceTest.aColumnThatTookAnothersNameStallsUntilItHasItsOwnField`.
+**Test.** `MigratedSourceTest.aColumnThatTookAnothersNameStallsUntilItHasItsOwnField` and `aDroppedColumnsValuesDoNotFillAnotherThatGetsItsName`.
 
 **Cost.** A path for only the column that took the name no longer ends the stall.
+
+## What is left
+
+An added column of another type may have had its own field. The statements and the record are then those of the manual's change of type, which must go on with no stall: `added_column_takes_a_dropped_field`.

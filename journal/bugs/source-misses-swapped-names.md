@@ -6,8 +6,9 @@
 
 **Cause.** Only a field that no column took was compared with the former names.
 
-**Fix.** Such a field stalls the source until either column has a path. The error gives the statement for old records and that for new ones. Debezium's events have no paths, and still go by the new names.
+**Fix.** Such a field stalls the source until either column has a path. The error gives the statement for old records and that for new ones.
+Debezium's events have no paths, so they wait for `accept_table`, which notes the names. To forget the former names instead would have lost a dropped column's unit.
 
-**Test.** `MigratedSourceTest.aFieldWhoseNameHasGoneToAnotherColumnStallsTheSource`.
+**Test.** `MigratedSourceTest.aFieldWhoseNameHasGoneToAnotherColumnStallsTheSource` and `debeziumsEventsWaitAfterEachSwapOfNamesUntilTheTableIsAccepted`.
 
 **Cost.** One `ALTER SOURCE` after such a migration.
