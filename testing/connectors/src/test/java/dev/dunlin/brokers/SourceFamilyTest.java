@@ -169,6 +169,16 @@ class SourceFamilyTest {
   }
 
   @Test
+  void soDoThoseWhoseTablesAreNamedWithNoSchema(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "bare", 1);
+    rig.sql("ALTER SOURCE bare_b SET (database_table = 'b')");
+    shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.end(1, 1, 1));
+    shop.awaitError("a", "has not come for \"bare_b\"");
+    shop.send(shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));
+    rig.awaitRows(shop.sums(), "5|-5");
+  }
+
+  @Test
   void noSourceWaitsForADeleteThatAnotherHasSaved(Rig rig) throws Exception {
     Shop shop = Shop.of(rig, "ahead", 1);
     rig.sql("ALTER SOURCE ahead_b SET (unchecked = 'transactions')");

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +43,16 @@ final class TransactionEnds implements AutoCloseable {
    * @param count of the events of this source's table
    * @param others the other tables' counts, by {@link SourceFamily#tableKey}
    */
-  record End(long count, Map<String, Long> others, long timestampMillis) {}
+  record End(long count, Map<String, Long> others, long timestampMillis) {
+    /** Of another table. A name with no schema is of public, or else of any other schema. */
+    long countOf(String table) {
+      return others.entrySet().stream()
+          .filter(other -> other.getKey().equals(table) || other.getKey().endsWith("." + table))
+          .min(Comparator.comparing(other -> !other.getKey().startsWith("public.")))
+          .map(Map.Entry::getValue)
+          .orElse(0L);
+    }
+  }
 
   private final Connector source;
   private final Envelope envelope;

@@ -56,8 +56,8 @@ final class Whereabouts {
     for (Member member : family.members()) {
       if (member.id() == asker.source.id()) {
         search(member, end == null ? Long.MAX_VALUE : end.count());
-      } else if (end != null && end.others().containsKey(member.table())) {
-        search(member, end.others().getOrDefault(member.table(), 0L));
+      } else if (end != null && end.countOf(member.table()) > 0) {
+        search(member, end.countOf(member.table()));
       } else if (end == null && !member.table().equals(asker.source.table())) {
         search(member, Long.MAX_VALUE);
       }
