@@ -232,6 +232,30 @@ class SourceFamilyTest {
     }
   }
 
+  @Test
+  void twoTablesOfOneTopicGetATransactionTogether(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "split", 1);
+    rig.sql("DROP SOURCE split_b");
+    rig.sql(
+        "CREATE SOURCE split_too INTO split_b WITH (%s, format = 'debezium')"
+            .formatted(rig.options(shop.topic("a"))));
+    for (int n = 1; n <= 20; n++) {
+      shop.send(shop.event("a", 0, n, 1, 1, n), shop.end(n, 1, 0));
+      Rig.await(
+          () -> {
+            String sums = rig.sql(shop.sums()).getFirst();
+            assertThat(sums).matches("(\\d+)\\|\\1");
+            return sums;
+          },
+          n + "|" + n);
+    }
+    // Only one of the tables can hold this.
+    rig.sql("ALTER TABLE split_a ALTER n TYPE INT");
+    shop.send(shop.event("a", 0, 21, 1, 1, 50_000), shop.end(21, 1, 0));
+    shop.awaitError("a", "has not come for \"split_too\"");
+    assertThat(rig.sql(shop.sums())).containsExactly("20|20");
+  }
+
   private record Message(String topic, int partition, String key, String value) {
     Message asDelete() {
       return with("'op':'u','after'", "'op':'d','before'");

@@ -207,6 +207,24 @@ final class FamilyWrites {
     if (stillMillis >= UpstreamTransactions.PATIENCE_MILLIS) {
       patience.noteGivingUp();
       offer.batch.giveUpFirstPart(whyWaiting(offer, family));
+      freeFollowers(offer, family);
+    }
+  }
+
+  /** The next parts that lack only what was given up on go too, or each would take a commit. */
+  private void freeFollowers(Offer offer, SourceFamily family) {
+    for (int at = offer.first() + 1;
+        offer.has(at) && !offer.isOpen(at) && offer.part(at - 1).isFree();
+        at++) {
+      TransactionPart part = offer.part(at);
+      TransactionMark mark = part.mark();
+      if (mark != null) {
+        Whereabouts found = new Whereabouts(family, rendezvous.readers, offer, part, mark);
+        if (Set.of(offer).containsAll(found.parts.keySet())
+            && offer.awaited.containsAll(found.awaited)) {
+          part.free();
+        }
+      }
     }
   }
 

@@ -36,7 +36,7 @@ final class JointCommit {
   private final Map<Partition, Rendezvous.Reader> readers;
   private final Offer own;
 
-  /** Each source asks once for a transaction, since none asks for its table's other sources. */
+  /** Each source asks once for a transaction, since what it must wait for depends on its table. */
   private final Set<List<Object>> complete = new HashSet<>();
 
   /** Each has more than the one before. The first has just one transaction. */
@@ -50,8 +50,9 @@ final class JointCommit {
     Map<Offer, Integer> cut = new HashMap<>();
     while (cuts.size() < cutsMax && eventsOf(cut) < EVENTS_MAX && grow(cut)) {
       cuts.add(Map.copyOf(cut));
-      // A free part may be of any size.
-      if (own.part(own.first()).isFree()) {
+      // A free part may be of any size, so only free ones go with it.
+      if (own.part(own.first()).isFree()
+          && !(own.has(ownParts()) && own.part(ownParts()).isFree())) {
         break;
       }
     }

@@ -107,9 +107,7 @@ record SourceFamily(List<Member> members) {
 
   /** Whether a transaction can have events in several of its partitions. */
   boolean spansPartitions() {
-    return members.stream()
-        .anyMatch(each ->
-            each.partitions().size() > 1 || !each.table().equals(members.getFirst().table()));
+    return partitionCount() > 1;
   }
 
   int partitionCount() {

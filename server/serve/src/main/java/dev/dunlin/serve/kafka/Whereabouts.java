@@ -54,11 +54,11 @@ final class Whereabouts {
             : part.timestampMillis;
     arrivedMillis = IN_FLIGHT_MILLIS + (end == null ? part.timestampMillis : end.timestampMillis());
     for (Member member : family.members()) {
-      if (member.id() == asker.source.id()) {
+      if (member.id() == asker.source.id() || member.table().equals(asker.source.table())) {
         search(member, end == null ? Long.MAX_VALUE : end.count());
       } else if (end != null && end.countOf(member.table()) > 0) {
         search(member, end.countOf(member.table()));
-      } else if (end == null && !member.table().equals(asker.source.table())) {
+      } else if (end == null) {
         search(member, Long.MAX_VALUE);
       }
       if (transaction.hasPlace() && member.sharesKeysWith(asker.source)) {
