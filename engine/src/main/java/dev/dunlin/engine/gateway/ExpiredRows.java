@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.plan.Violations;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
@@ -18,13 +19,15 @@ import java.util.Optional;
  * is below a floor.
  */
 record ExpiredRows(int column, long floor) {
-  /** Empty unless the view shows a table's event time, or a short window of it. */
-  static Optional<ExpiredRows> of(Relation.View view, EpochCatalog now) {
+  /** Empty unless the view shows a table's event time, or a short window of it. Throws if that table's horizon has moved since the epoch. */
+  static Optional<ExpiredRows> of(Relation.View view, EpochCatalog now, long epoch) {
     List<GroupWindow> times = new WindowFinder(now.catalog()::find).timesIn(view);
     return GroupWindow.leavingWhole(times, GroupWindow.Retentions.in(now.catalog()))
-        .flatMap(time ->
-            Optional.ofNullable(now.horizons().forViews().get(time.table()))
-                .map(horizon -> new ExpiredRows(time.key(), horizon.floorOf(time.time()))));
+        .filter(time -> now.horizons().forViews().containsKey(time.table()))
+        .map(time ->
+            now.horizons().at(time.table(), epoch)
+                .map(horizon -> new ExpiredRows(time.key(), horizon.floorOf(time.time())))
+                .orElseThrow(Violations::notKept));
   }
 
   Changes namedIn(Changes part) {

@@ -60,6 +60,8 @@ final class GatewayContext {
 
   volatile Horizons horizons = Horizons.NONE;
 
+  final ExpiriesAtSwitches expiries = new ExpiriesAtSwitches();
+
   private volatile Numbering numbering = Numbering.PLAIN;
   private volatile PartialVersions partialVersions = PartialVersions.NONE;
 
@@ -200,6 +202,7 @@ final class GatewayContext {
 
   void setRules(EpochCatalog newest) {
     rules = newest;
+    expiries.note(newest);
     numbering = newest.catalog().numbering();
     partialVersions = newest.partialVersions();
   }

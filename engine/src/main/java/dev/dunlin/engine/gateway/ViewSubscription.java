@@ -270,12 +270,18 @@ final class ViewSubscription implements EpochChanges {
     subscriber.awaitsRebuild = false;
     EpochCatalog now = gatewayContext.epochCatalog();
     long firstMissed = kept.getFirst().version() + 1;
-    expired =
-        firstMissed < kept.getFirst().until() && now.catalog().tableDates().isForExpiry(firstMissed)
-            ? ExpiredRows.of((Relation.View) live, now)
-            : Optional.empty();
     ReplacementDiff own =
         new ReplacementDiff(view, live, kept, epochMin, resumer, gatewayContext, scatterGather);
+    try {
+    expired =
+        firstMissed < kept.getFirst().until() && now.catalog().tableDates().isForExpiry(firstMissed)
+            ? gatewayContext.expiries.at(own.target, (Relation.View) live, now)
+            : Optional.empty();
+    } catch (SqlException unknown) {
+      own.close();
+      fail(gap.next(), unknown);
+      return;
+    }
     work(
         own,
         kept.getFirst().version(),

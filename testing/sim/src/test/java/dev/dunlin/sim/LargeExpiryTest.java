@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Changes;
@@ -74,6 +75,28 @@ class LargeExpiryTest {
 
     assertThat(changesOf(live)).containsEntry("EXPIRE EXPIRY", 10);
     assertThat(shop.find("v").queryVersion()).isOne();
+  }
+
+  @Test
+  void aLateResumeCallsNoDeleteOfTheRebuildAnExpiry() {
+    insert(-3, 1, now.minus(Duration.ofDays(20)));
+    shop.view("v", DAILY);
+    Subscription live = subscribe(OptionalLong.empty());
+    long start = shop.console.await(live.next()).version();
+    shop.limitPasses(60_000);
+    shop.define("ALTER TABLE events SET (event_time = 'at', retention = '30 days')");
+    shop.console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+    shop.write("DELETE FROM events WHERE id = -3");
+    shop.console.scheduler.runFor(15_000_000);
+    shop.write("DELETE FROM events WHERE id = -1");
+    Map<String, Integer> got = changesOf(live);
+    assertThat(got).containsEntry("EXPIRE EXPIRY", OLD_ROWS).containsEntry("DELETE QUERY", 1);
+
+    for (String change : List.of("SET (retention = '10 days')", "RESET (retention)")) {
+      shop.define("ALTER TABLE events " + change);
+      shop.console.scheduler.runFor(5_000_000);
+      assertThat(changesOf(subscribe(OptionalLong.of(start)))).as(change).isEqualTo(got);
+    }
   }
 
   private void expire() {
