@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.Violations;
 import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
@@ -9,6 +8,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.WindowFinder;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,13 +19,17 @@ import java.util.Optional;
  * is below a floor.
  */
 record ExpiredRows(int column, long floor) {
-  /** Empty unless the view shows a table's event time, or a short window of it. Throws if that table's horizon has moved since the epoch. */
+  /**
+   * Empty unless the view shows a table's event time, or a short window of it. Throws if that
+   * table's horizon has moved since the epoch.
+   */
   static Optional<ExpiredRows> of(Relation.View view, EpochCatalog now, long epoch) {
     List<GroupWindow> times = new WindowFinder(now.catalog()::find).timesIn(view);
     return GroupWindow.leavingWhole(times, GroupWindow.Retentions.in(now.catalog()))
         .filter(time -> now.horizons().forViews().containsKey(time.table()))
         .map(time ->
-            now.horizons().at(time.table(), epoch)
+            now.horizons()
+                .at(time.table(), epoch)
                 .map(horizon -> new ExpiredRows(time.key(), horizon.floorOf(time.time())))
                 .orElseThrow(Violations::notKept));
   }

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.plan.QueryVersions;
+import dev.dunlin.plan.Relation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +23,8 @@ final class ExpiriesAtSwitches {
   void note(EpochCatalog rules) {
     for (ViewChange change : building) {
       for (Relation.View view : change.views()) {
-        if (!change.replaced().isEmpty() && !byView.containsKey(view.id())
+        if (!change.replaced().isEmpty()
+            && !byView.containsKey(view.id())
             && rules.catalog().find(view.id()).orElse(null) instanceof Relation.View live) {
           byView.put(view.id(), ExpiredRows.of(live, rules, Long.MAX_VALUE));
         }

@@ -273,10 +273,11 @@ final class ViewSubscription implements EpochChanges {
     ReplacementDiff own =
         new ReplacementDiff(view, live, kept, epochMin, resumer, gatewayContext, scatterGather);
     try {
-    expired =
-        firstMissed < kept.getFirst().until() && now.catalog().tableDates().isForExpiry(firstMissed)
-            ? gatewayContext.expiries.at(own.target, (Relation.View) live, now)
-            : Optional.empty();
+      expired =
+          firstMissed < kept.getFirst().until()
+                  && now.catalog().tableDates().isForExpiry(firstMissed)
+              ? gatewayContext.expiries.at(own.target, (Relation.View) live, now)
+              : Optional.empty();
     } catch (SqlException unknown) {
       own.close();
       fail(gap.next(), unknown);

@@ -1,6 +1,5 @@
 package dev.dunlin.sim;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Changes;
@@ -8,6 +7,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Subscription;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;

@@ -107,8 +107,19 @@ public record QuotedBody(SqlFunction function) {
               .map(Alteration.Unnoticed::new);
       return new Definition.Alter(
           alter.table(), alter.ifExists(), Stream.concat(alter.actions().stream(), notes).toList());
+    } else if (definition instanceof Definition.Replace replace) {
+      for (Relation.View view : replace.views()) {
+        catalog.find(view.name()).ifPresent(last -> checkUnnoticed(last, view, catalog));
+      }
     }
     return definition;
+  }
+
+  private static void checkUnnoticed(Relation last, Relation next, Catalog catalog) {
+    Set<String> gained =
+        next.fields().stream().map(Field::name).collect(Collectors.toCollection(HashSet::new));
+    last.fields().forEach(field -> gained.remove(field.name()));
+    var _ = unaffected(last.name(), catalog, body -> body.mayNotice(Set.of(), gained));
   }
 
   /** The quoted bodies over a relation that notice nothing. Throws if a view calls any other. */
