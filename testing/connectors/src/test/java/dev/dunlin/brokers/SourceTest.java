@@ -124,20 +124,21 @@ class SourceTest {
 
   @Test
   void aGapAfterALagBeyondTheTombstonesRetentionStallsTheSource(Rig rig) throws Exception {
-    rig.createTopic("forgot", 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "1"));
-    rig.sql("CREATE TABLE forgot (id TEXT PRIMARY KEY, n INT)");
-    rig.createSource("forgot", ", format = 'upsert'");
-    rig.send("forgot", 0, "a", "{'n': 1}");
-    rig.awaitRead("forgot");
-    leaveGap(rig, "forgot", 0);
-    rig.send("forgot", 0, "b", "{'n': 2}");
+    rig.createTopic(
+        "outlasted", 1, Map.of("cleanup.policy", "compact", "delete.retention.ms", "1"));
+    rig.sql("CREATE TABLE outlasted (id TEXT PRIMARY KEY, n INT)");
+    rig.createSource("outlasted", ", format = 'upsert'");
+    rig.send("outlasted", 0, "a", "{'n': 1}");
+    rig.awaitRead("outlasted");
+    leaveGap(rig, "outlasted", 0);
+    rig.send("outlasted", 0, "b", "{'n': 2}");
     rig.awaitRows(
-        "SELECT state, last_error LIKE '%delete.retention.ms%0:1:1%' FROM dunlin.sources WHERE name = 'forgot'",
+        "SELECT state, last_error LIKE '%delete.retention.ms%0:1:1%' FROM dunlin.sources WHERE name = 'outlasted'",
         "stalled|t");
-    assertThat(rig.sql("SELECT id FROM forgot")).containsExactly("a");
-    rig.configure("forgot", "delete.retention.ms", 3_600_000);
-    rig.sql("ALTER SOURCE forgot SET (rewind = '0:1:1')");
-    rig.awaitRows("SELECT id FROM forgot ORDER BY id", "a", "b");
+    assertThat(rig.sql("SELECT id FROM outlasted")).containsExactly("a");
+    rig.configure("outlasted", "delete.retention.ms", 3_600_000);
+    rig.sql("ALTER SOURCE outlasted SET (rewind = '0:1:1')");
+    rig.awaitRows("SELECT id FROM outlasted ORDER BY id", "a", "b");
   }
 
   @Test
