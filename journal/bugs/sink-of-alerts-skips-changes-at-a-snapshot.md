@@ -6,7 +6,7 @@ Found by a fixer (a model) who read the code.
 
 **Cause.** Only changes that were no longer kept, and other columns, counted as a gap.
 
-**Fix.** Before any snapshot, such a sink writes the changes that it owes, or stalls until `accept_gap`. With no bookmark, the topic's last committed version says where they begin. The rule also covers lost records, too many standing errors, and a resume that fails at a suspension or a limit.
+**Fix.** Before any snapshot, such a sink writes the changes that it owes, or stalls until `accept_gap`. With no bookmark, the topic's last committed version says where they begin. The rule also covers too many standing errors, and a resume that fails at a suspension or a limit. Lost records needed [another fix](lost-records-of-alerts-are-skipped.md).
 
 **Test.** `SinkTest.aSinkWithNoSnapshotMissesNothingOnceItsGroupIsDeleted` and `aSinkWithNoSnapshotSkipsNothingForAnOversizedRow`. The other causes have no test.
 

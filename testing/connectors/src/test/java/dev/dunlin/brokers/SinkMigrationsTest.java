@@ -393,6 +393,29 @@ class SinkMigrationsTest {
   }
 
   @Test
+  void aWebhookThatIsBehindTwoReusesOfANameStalls(Rig rig) throws Exception {
+    Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_reused2");
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, x INT)");
+    try (Hook hook = new Hook()) {
+      hook.isDown = true;
+      createWebhookOfEvents("@", pair, hook);
+      pair.here("INSERT INTO @ VALUES (1, 5)");
+      pair.awaitSink("@_w", "stalled", "503");
+      for (String type : List.of("BIGINT", "NUMERIC")) {
+        pair.here("ALTER TABLE @ DROP x");
+        pair.here("ALTER TABLE @ ADD x " + type);
+      }
+      hook.isDown = false;
+      pair.awaitSink("@_w", "stalled", "accept_gap");
+      pair.here("ALTER SINK @_w SET (accept_gap = 'true')");
+      awaitEqual("webhook", () -> hook.rows(List.of("id")), List.of("id=1|x=null"));
+      assertThat(hook.bodies.getFirst().get("snapshot").asBoolean()).isTrue();
+    } finally {
+      pair.here("DROP TABLE @ CASCADE");
+    }
+  }
+
+  @Test
   void aWebhookThatRefusesALargeRequestGetsFewerVersionsInEach(Rig rig) throws Exception {
     Subscribed pair = new Subscribed(PostgresServer.shared(), rig.cluster, "m_limit");
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, note TEXT)");

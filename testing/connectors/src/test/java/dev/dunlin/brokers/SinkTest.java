@@ -364,6 +364,25 @@ class SinkTest {
     }
   }
 
+  @Test
+  void anAcceptedGapCoversNoLaterChange(Rig rig) throws Exception {
+    rig.createTopic("excused", 1, Map.of("max.message.bytes", "50000"));
+    rig.sql("CREATE TABLE excused (id INT PRIMARY KEY, note TEXT)");
+    rig.sql(
+        "CREATE SINK excused FROM excused WITH (%s, snapshot = 'false')"
+            .formatted(rig.options("excused")));
+    try (SinkReader reader = new SinkReader(rig, "excused", "read_committed")) {
+      rig.sql("INSERT INTO excused VALUES (1, %s), (2, 'a')".formatted(NOISE));
+      rig.awaitRows("SELECT state FROM dunlin.sinks WHERE name = 'excused'", "stalled");
+      rig.sql("ALTER SINK excused SET (accept_gap = 'true')");
+      rig.sql("INSERT INTO excused VALUES (3, 'brief')");
+      assertThat(rig.sql("SELECT id FROM excused")).hasSize(3);
+      rig.sql("DELETE FROM excused WHERE id <> 2");
+      Rig.await(reader::rows, List.of("2|a"));
+      assertThat(opsOf(reader)).startsWith("insert", "delete", "delete");
+    }
+  }
+
   private static List<String> opsOf(SinkReader reader) {
     var _ = reader.poll();
     return reader.changes.stream().map(SinkReader.Change::op).toList();

@@ -615,6 +615,7 @@ class SubscriptionTest {
   void twoThatCreateItAtOnceLeaveOneThatWorks() throws Exception {
     createWhileATransactionIsOpen(2, () -> "nothing");
     pair.awaitSame("TABLE @");
+    awaitSlots(1);
   }
 
   /** An open transaction holds up every new slot of its server, so this takes one of its own. */
@@ -633,17 +634,15 @@ class SubscriptionTest {
             });
         statements.add(create);
         Thread.startVirtualThread(create);
-        if (client == 1) {
-          awaitSlots(1);
-        } else {
-          // It finds the slot, and so does not wait.
-          create.get();
-        }
+        // None relies on the draft of another, whose node may be gone.
+        awaitSlots(client);
       }
       meanwhile.call();
       Rig.rows(open, "COMMIT");
     }
-    statements.getFirst().get();
+    for (FutureTask<?> statement : statements) {
+      statement.get();
+    }
   }
 
   @Test

@@ -160,7 +160,7 @@ final class SinkWriter {
   private void resume() {
     shift.oversized.beginTry();
     Bookmark bookmark = readBookmark();
-    Set<Integer> lost = tail.start(bookmark.marks());
+    Set<Integer> lost = tail.start(bookmark);
     Optional<StandingErrors> errors = StandingErrors.parse(bookmark.errors());
     boolean isSameLayout =
         List.of(
@@ -318,14 +318,20 @@ final class SinkWriter {
   }
 
   private void writeMissed(long after, long snapshotVersion, SinkRecords records, TopicKeys old) {
+    long gapEnd = Math.min(SinkStatements.acceptedGapEnd(shift.connector), snapshotVersion);
     try (SinkFeed missed = SinkFeed.missed(after, relation, shift).orElse(null)) {
-      if (missed == null || shift.oversized.isOutdated(after, shift, relation, encoding)) {
+      if (missed == null) {
         return;
       }
-      while (missed.nextVersion() < snapshotVersion) {
-        write(missed.take(), records, old::add);
+      if (after >= gapEnd || !shift.oversized.isOutdated(after, shift, relation, encoding)) {
+        while (missed.nextVersion() < snapshotVersion) {
+          write(missed.take(), records, old::add);
+        }
+        return;
       }
     }
+    // The row may have changed long after the gap was accepted.
+    writeMissed(gapEnd, snapshotVersion, records, old);
   }
 
   /** Makes the topic say what the snapshot does, whatever it said before. Gives the last part. */

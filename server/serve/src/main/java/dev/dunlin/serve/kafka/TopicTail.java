@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.serve.sink.SinkStatements;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -41,16 +42,35 @@ final class TopicTail {
     reconnections = new Reconnections(producer.metrics());
   }
 
-  /** Takes a bookmark's marks, and gives the partitions that have lost theirs. */
-  Set<Integer> start(Map<Integer, Mark> marks) {
+  /**
+   * Takes a bookmark's marks, and gives the partitions that have lost theirs. For a sink that wants
+   * each change, lost records are a gap, so this throws until that is accepted.
+   */
+  Set<Integer> start(Bookmark bookmark) {
+    Map<Integer, Mark> marks = bookmark.marks();
     reconnections.markSeen();
     Set<Integer> lost = lostOf(marks, true);
+    if (!lost.isEmpty() && !SinkStatements.maySkip(shift.connector, bookmark.version())) {
+      checkMayBeCompacted(lost, marks);
+    }
     synchronized (this) {
       written.putAll(marks);
       written.keySet().removeAll(lost);
       committed = Map.copyOf(written);
     }
     return lost;
+  }
+
+  /** Compaction removes a last record that is an old tombstone, but leaves the partition's end. */
+  private void checkMayBeCompacted(Set<Integer> lost, Map<Integer, Mark> marks) {
+    if (topic.tombstoneRetentionMillis().isEmpty() || !lostOf(marks, false).isEmpty()) {
+      throw SinkStatements.withGapAdvice(lossIn(lost), shift.connector);
+    }
+  }
+
+  private static SqlException lossIn(Set<Integer> partitions) {
+    return new SqlException(
+        SqlState.VERSION_TOO_OLD, "Kafka has lost records of the partitions " + partitions);
   }
 
   Callback onWritten(long version) {
@@ -78,9 +98,7 @@ final class TopicTail {
       lost.addAll(lostOf(marks, false));
     }
     if (!lost.isEmpty()) {
-      throw new SqlException(
-              SqlState.VERSION_TOO_OLD, "Kafka has lost records of the partitions " + lost)
-          .withDetail("The sink writes them again.");
+      throw lossIn(lost).withDetail("The sink writes them again.");
     }
     committed = marks;
     return marks;

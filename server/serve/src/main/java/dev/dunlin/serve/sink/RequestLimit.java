@@ -1,7 +1,6 @@
 package dev.dunlin.serve.sink;
 
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.Option;
 
 /** What the tries of a webhook's writer have learned from requests that were too large. */
 public final class RequestLimit {
@@ -10,9 +9,23 @@ public final class RequestLimit {
   /** The version that the last such request had alone, or 0. */
   private long loneVersion;
 
-  void noteRefusal(long bytes, long version) {
+  /** Like {@link #loneVersion}, but a snapshot counts too. */
+  private long indivisibleVersion;
+
+  void noteRefusal(long bytes, long onlyVersion, boolean isSnapshot) {
     bytesWanted = Math.min(bytesWanted, bytes) / 4;
-    loneVersion = version;
+    loneVersion = isSnapshot ? 0 : onlyVersion;
+    indivisibleVersion = onlyVersion;
+  }
+
+  void noteDelivery(long bytes, long lastVersion) {
+    if (indivisibleVersion > 0 && lastVersion >= indivisibleVersion) {
+      // That version caused the refusals, so they say nothing about later requests.
+      bytesWanted = Long.MAX_VALUE;
+      indivisibleVersion = 0;
+    }
+    // Half leaves room for the version that ends a request.
+    bytesWanted = Math.max(bytesWanted, bytes / 2);
   }
 
   /** Whether a request of this size is to end with the version that it is in. */
@@ -22,7 +35,6 @@ public final class RequestLimit {
 
   /** Whether the sink is stuck at a version, and its operator has since accepted a gap. */
   boolean isToSkip(long after, Connector sink) {
-    return after < loneVersion
-        && loneVersion <= sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L);
+    return after < loneVersion && loneVersion <= SinkStatements.acceptedGapEnd(sink);
   }
 }

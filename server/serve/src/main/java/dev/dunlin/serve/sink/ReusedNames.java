@@ -82,21 +82,43 @@ final class ReusedNames {
     return LongStream.of(Hashing.hash(key, changes.rows().size())).allMatch(keyHashes::add);
   }
 
-  /** A cell that still has the column's first value counts if the old column says the same. */
   private boolean isFilled(int place, Batch rows) {
-    List<Expr.Literal> fills = table.options().fills();
-    int added = place - (table.fields().size() - fills.size());
-    int old =
+    List<Integer> newestFirst =
         history.former().stream()
             .filter(former -> former.name().equals(table.fields().get(place).name()))
-            .mapToInt(ColumnHistory.Former::place)
+            .map(ColumnHistory.Former::place)
             .filter(other -> other != place)
-            .max()
-            .orElseThrow();
-    return added >= 0
-        && IntStream.range(0, rows.size())
-            .filter(row -> Objects.equals(rows.column(place).cell(row), fills.get(added).cell()))
-            .allMatch(row -> valueOf(old, rows, row).equals(valueOf(place, rows, row)));
+            .sorted()
+            .toList()
+            .reversed();
+    return firstValue(place).isPresent()
+        && IntStream.range(0, rows.size()).allMatch(row -> isFilled(place, newestFirst, rows, row));
+  }
+
+  /**
+   * A cell that still has its column's first value may be from before that column, so the previous
+   * column of the name must say the same. That holds for the previous column's cell too.
+   */
+  private boolean isFilled(int place, List<Integer> formerPlaces, Batch rows, int row) {
+    int newer = place;
+    for (int older : formerPlaces) {
+      Object cell = rows.column(newer).cell(row);
+      if (firstValue(newer).filter(first -> Objects.equals(cell, first.cell())).isEmpty()) {
+        return true;
+      }
+      if (!valueOf(older, rows, row).equals(valueOf(newer, rows, row))) {
+        return false;
+      }
+      newer = older;
+    }
+    return true;
+  }
+
+  /** What older rows got when the column was added. Empty if the table was created with it. */
+  private Optional<Expr.Literal> firstValue(int place) {
+    List<Expr.Literal> fills = table.options().fills();
+    int added = place - (table.fields().size() - fills.size());
+    return added < 0 ? Optional.empty() : Optional.of(fills.get(added));
   }
 
   /** In a form that does not depend on the type of a number. */

@@ -102,8 +102,12 @@ public final class SinkStatements {
 
   /** Whether a snapshot may take the place of the changes after this version. */
   public static boolean maySkip(Connector sink, long after) {
-    return startVersion(sink) == 0
-        || after <= sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L);
+    return startVersion(sink) == 0 || after <= acceptedGapEnd(sink);
+  }
+
+  /** It is 0 if no gap has been accepted. */
+  public static long acceptedGapEnd(Connector sink) {
+    return sink.option(Option.ACCEPT_GAP).map(Long::parseLong).orElse(0L);
   }
 
   /** The version in which a view got its columns, if that is the next after {@code version}. */
@@ -150,7 +154,7 @@ public final class SinkStatements {
     }
   }
 
-  static SqlException withGapAdvice(SqlException reason, Connector sink) {
+  public static SqlException withGapAdvice(SqlException reason, Connector sink) {
     return reason.withDetail(
         "%s To go on from a snapshot, run ALTER SINK %s SET (accept_gap = 'true')."
             .formatted(reason.detail(), Names.quoteIfNeeded(sink.name()))

@@ -265,10 +265,13 @@ public final class WebhookSink {
       if (code != TOO_LARGE) {
         throw refusal;
       }
-      boolean isOneVersion = !feed.isAtSnapshot() && firstVersion == feed.version();
-      limit.noteRefusal(bytes, isOneVersion ? firstVersion : 0);
-      throw isOneVersion ? SinkStatements.withGapAdvice(refusal, host.connector()) : refusal;
+      boolean isOneVersion = firstVersion == feed.version();
+      limit.noteRefusal(bytes, isOneVersion ? firstVersion : 0, feed.isAtSnapshot());
+      throw isOneVersion && !feed.isAtSnapshot()
+          ? SinkStatements.withGapAdvice(refusal, host.connector())
+          : refusal;
     }
+    limit.noteDelivery(bytes, feed.version());
   }
 
   /** It has neither the URL nor the answer's body, which may hold secrets. */

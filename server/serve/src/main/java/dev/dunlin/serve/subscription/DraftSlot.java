@@ -44,11 +44,9 @@ final class DraftSlot implements AutoCloseable {
     }
   }
 
-  /** Says false if the slot is there, or the same statement waits for it on another node. */
+  /** Says false if the slot is there. */
   private boolean make() throws SQLException {
-    if (!Publisher.query(connection, LASTING, slot).isEmpty()
-        || !Publisher.query(connection, DRAFTS + " AND confirmed_flush_lsn IS NULL", slot)
-            .isEmpty()) {
+    if (!Publisher.query(connection, LASTING, slot).isEmpty()) {
       return false;
     }
     // A node that is frozen or cut off does not close its connection.
@@ -114,7 +112,12 @@ final class DraftSlot implements AutoCloseable {
     try (connection) {
       // The end of the session would drop it too, but only after the client has had its answer.
       if (isMade && !connection.isClosed()) {
-        var _ = Publisher.query(connection, "SELECT pg_drop_replication_slot(?)", draft);
+        // An error in the session, such as a copy that came second, has dropped it already.
+        var _ =
+            Publisher.query(
+                connection,
+                "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = ?",
+                draft);
       }
     }
   }
