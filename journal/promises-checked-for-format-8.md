@@ -25,4 +25,4 @@ Their 232 cases ran once at `8fce4ad7`, without their controls. 224 passed.
 | 2 | Known issues at the time: fast clocks, and a large version for a webhook |
 | 3 | Their set-up expects a table to lose rows in the middle of a window, or a new view to lack that window. Tables now keep those rows, and views show all rows of theirs |
 | 1 | Its source is now refused, with the wrong unit as the reason |
-| 1 | It needs `nft`, which the machine lacked |
+| 1 | It needs `nft`, and passed once that was installed |

@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,13 +43,9 @@ final class TransactionEnds implements AutoCloseable {
    * @param others the other tables' counts, by {@link SourceFamily#tableKey}
    */
   record End(long count, Map<String, Long> others, long timestampMillis) {
-    /** Of another table. A name with no schema is of public, or else of any other schema. */
+    /** Of another table. A name with no schema is of public, as for the checks of the database. */
     long countOf(String table) {
-      return others.entrySet().stream()
-          .filter(other -> other.getKey().equals(table) || other.getKey().endsWith("." + table))
-          .min(Comparator.comparing(other -> !other.getKey().startsWith("public.")))
-          .map(Map.Entry::getValue)
-          .orElse(0L);
+      return others.getOrDefault(table, others.getOrDefault("public." + table, 0L));
     }
   }
 
