@@ -60,6 +60,12 @@ public class Meter {
   public void checkValueBytes(long bytes) {}
 
   /**
+   * The running operator is about to have grown this much for the partitions that it is working on.
+   * This may unwind its work.
+   */
+  public void checkPartitionGrowth(long bytes) {}
+
+  /**
    * Computing a whole expression has thrown. This returns only if the meter has seen to it that
    * nobody uses the expression's result.
    */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.operators.state.Ids;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.KeyCache;
@@ -75,6 +76,7 @@ public final class CachedPartitions implements OperatorState, Warmable {
     } else {
       stores.add(0, rows);
       partitions.add(rows);
+      partitions.reportExcessTo(bytes -> Meter.current().checkPartitionGrowth(bytes));
       partitions.flush(requireNonNull(changes));
     }
     if (cache.isOverfull()) {

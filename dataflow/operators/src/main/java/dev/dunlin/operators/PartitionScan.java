@@ -39,7 +39,7 @@ final class PartitionScan implements Steps {
       hasMoreStored = hasMoreStored && stored.advance(this::take);
       charge(sorted.bytes());
       if (results == null && !hasMoreStored) {
-        results = sorted.snapshot();
+        results = meteredResults();
       }
     }
     if (results == null || results.advance(rows)) {
@@ -69,8 +69,18 @@ final class PartitionScan implements Steps {
     } else {
       sorted.load(rows.slice(0, last));
       heldBack = rows.slice(last, rows.size());
-      results = sorted.snapshot();
+      results = meteredResults();
     }
+  }
+
+  /** A window makes its tallies as it gives results, and may need them all for the first. */
+  private Steps meteredResults() {
+    long rowBytes = sorted.bytes();
+    sorted.reportExcessTo(bytes -> {
+      Meter.current().checkPartitionGrowth(bytes);
+      charge(rowBytes + bytes);
+    });
+    return sorted.snapshot();
   }
 
   private void charge(long bytes) {

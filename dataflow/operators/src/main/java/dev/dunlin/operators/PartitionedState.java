@@ -39,6 +39,20 @@ public interface PartitionedState {
   /** From now on, tells a listener of the bytes that a flush is about to add to the state. */
   default void reportGrowthTo(LongConsumer listener) {}
 
+  /**
+   * From now on, tells a listener how far the state is past twice its present size. Other limits
+   * have allowed that size, and a change may make a second version of all of it.
+   */
+  default void reportExcessTo(LongConsumer listener) {
+    long[] excessBytes = {-bytes()};
+    reportGrowthTo(more -> {
+      excessBytes[0] += more;
+      if (excessBytes[0] > 0) {
+        listener.accept(excessBytes[0]);
+      }
+    });
+  }
+
   /** Adds or takes away rows whose results nobody wants. */
   void load(Batch changes);
 

@@ -346,9 +346,20 @@ final class PassMeter extends Meter {
     try {
       return slice.getAsBoolean();
     } catch (ExpressionFailure failure) {
-      host.noteFailure(failure);
-      verdict = Overrun.Kind.FAILED;
+      if (verdict != Overrun.Kind.LARGE_PARTITION) {
+        host.noteFailure(failure);
+        verdict = Overrun.Kind.FAILED;
+      }
       return false;
+    }
+  }
+
+  @Override
+  public void checkPartitionGrowth(long bytes) {
+    if (operator != null && bytes > host.partitionBytesMax()) {
+      verdict = Overrun.Kind.LARGE_PARTITION;
+      chargedBytes = 0;
+      throw new ExpressionFailure(Marks.exception(Marks.halted()));
     }
   }
 

@@ -377,7 +377,7 @@ final class StagePass {
     Overrun.Kind overrun = meter.leave(operator, more);
     if (overrun != null) {
       fuse = null;
-      if (overrun == Overrun.Kind.FAILED) {
+      if (overrun == Overrun.Kind.FAILED || overrun == Overrun.Kind.LARGE_PARTITION) {
         // They may be half changed, and evicting from them would run its code again.
         operator.operatorInstance.dropCaches();
       }

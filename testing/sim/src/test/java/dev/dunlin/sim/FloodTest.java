@@ -166,6 +166,36 @@ class FloodTest {
   @Test
   void aBuildStopsReadingAPartitionThatOutgrowsItsMemory() {
     shop.load(0, ROWS);
+    limitPartitions();
+    String select = "SELECT max(n) FROM (SELECT sum(amount) OVER (ORDER BY id) AS n FROM pay) s";
+
+    assertThat(console.outcome(shop.startView("one", select))).isEqualTo(SqlState.LIMIT_EXCEEDED);
+  }
+
+  /** The rows fit many times over. The first row's frames need every tally. */
+  @Test
+  void theTalliesOfManyFramesCountTowardsAPartition() {
+    limitPartitions();
+    String calls =
+        IntStream.range(0, 100)
+            .mapToObj(
+                "sum(amount) OVER (ORDER BY id ROWS BETWEEN %d PRECEDING AND UNBOUNDED FOLLOWING)"
+                    ::formatted)
+            .collect(Collectors.joining(", "));
+    String select = "SELECT max(n) AS n FROM (SELECT greatest(%s) AS n FROM few) s".formatted(calls);
+    shop.define("CREATE TABLE few (id INT PRIMARY KEY, amount INT)");
+    shop.view("live", select);
+    shop.view("one", "SELECT max(n) AS n FROM (SELECT sum(amount) OVER (ORDER BY id) n FROM few) s");
+    shop.write(
+        IntStream.range(0, 400)
+            .mapToObj("(%d, 0)"::formatted)
+            .collect(Collectors.joining(", ", "INSERT INTO few VALUES ", "")));
+
+    console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+    assertThat(shop.count("SELECT n FROM one")).isOne();
+  }
+
+  private void limitPartitions() {
     MeterHost meters =
         new MeterHost(MeterHost.current().statementMemory()) {
           @Override
@@ -174,9 +204,6 @@ class FloodTest {
           }
         };
     console.cluster.processes().forEach(process -> process.setMeters(meters));
-    String select = "SELECT max(n) FROM (SELECT sum(amount) OVER (ORDER BY id) AS n FROM pay) s";
-
-    assertThat(console.outcome(shop.startView("one", select))).isEqualTo(SqlState.LIMIT_EXCEEDED);
   }
 
   @Test
