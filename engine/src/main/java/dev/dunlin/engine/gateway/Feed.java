@@ -48,6 +48,9 @@ final class Feed {
 
   private long gapSinceMillis;
 
+  /** The last version that had been finished by then. */
+  private long finishedAtGap;
+
   Feed(RelationId origin, long openedAtMillis) {
     this.origin = origin;
     this.openedAtMillis = openedAtMillis;
@@ -159,18 +162,19 @@ final class Feed {
 
   /**
    * A version can also be lost with no new roster, as when a host cannot send it to its guest. Its
-   * subscribers must not wait for ever.
+   * subscribers must not wait for ever, even if no later version comes to show the gap.
    */
   void giveUpOverdue(long finished, long nowMillis) {
-    long gapEnd = early.isEmpty() ? lastVersion : early.firstKey() - 1;
-    if (!flowing || gapEnd >= finished) {
+    if (!flowing || version + 1 >= finished) {
       return;
     }
     if (gapAfter != version) {
       gapAfter = version;
       gapSinceMillis = nowMillis;
+      finishedAtGap = finished;
     } else if (nowMillis - gapSinceMillis > GAP_MILLIS_MAX) {
-      giveUpThrough(gapEnd);
+      long gapEnd = early.isEmpty() ? lastVersion : early.firstKey() - 1;
+      giveUpThrough(gapEnd < finished ? gapEnd : finishedAtGap - 1);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.QueryVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,18 @@ class FeedTest {
     assertThat(feed.hasEnded()).isFalse();
     feed.giveUpOverdue(14, 3 * MINUTE);
     assertThat(feed.hasEnded()).isTrue();
+  }
+
+  @Test
+  void soAreThoseThatNoLaterOneFollows() {
+    Feed silent = new Feed(new RelationId(2), 0);
+    silent.follow(10, 1, new QueryVersions(List.of()));
+    silent.start(10);
+    silent.giveUpOverdue(14, 0);
+    assertThat(silent.comesBy(1, 10)).isTrue();
+    silent.giveUpOverdue(20, MINUTE);
+    assertThat(silent.comesBy(1, 13)).isFalse();
+    assertThat(silent.comesBy(1, 14)).isTrue();
   }
 
   @Test
