@@ -13,13 +13,20 @@ On node processes, in one run each, the room came back about 30 s after the `DRO
 
 **Cost.** The ten seconds start again, and the changes of the new term's first seconds go too.
 
-## What is left
+## If all nodes restart
 
-If all nodes restart in those seconds, nobody remembers. That is the known issue `restart_forgets_a_drop`. None of these was built:
+Then nobody remembered: the known issue `restart_forgets_a_drop`.
+
+**Fix.** One wish to keep the dropped relation's changes now stays among the standing control records. A routing term that begins with such a wish weighs the `DROP` again.
+After a minute with no interruption, a node that followed the relation withdraws the wish. After two, any node does. No record has a new form.
 
 | option | why not |
 |---|---|
 | Let changes go at the `DROP` itself | Subscribers would lose them even where the drop frees enough |
 | Let them go after any start at the reserve | A restart would then end resumes, with no delete or `DROP` |
 | Take the `DROP` from the definitions that a start applies again | They do not say whether the relation was followed, and a recap drops them |
-| Log the pending `DROP`, and keep it in recaps | It would work, but changes the format of the catalog. One delete gets the room back |
+| Keep the wish for good | A restart at the reserve would end resumes for a `DROP` that was made long before, on roomy disks |
+
+**Test.** `KeptChangesTest.aDropFreesThemThoughAllNodesRestartJustAfterIt`, which also holds that an old `DROP` ends no resume.
+
+**Cost.** One control record from each following node, a minute after the `DROP`. A change of owners in that minute weighs the `DROP` again, by the disks' room at that time.

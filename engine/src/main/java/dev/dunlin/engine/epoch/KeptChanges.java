@@ -78,8 +78,9 @@ final class KeptChanges {
       return false;
     }
     boolean hasLost =
-        watches != null
-            && watches.byRelation().keySet().stream()
+        watches == null
+            ? !newest.justDropped().isEmpty()
+            : watches.byRelation().keySet().stream()
                 .anyMatch(relation -> newest.keptFrom(relation) == Long.MAX_VALUE);
     watches = newest;
     unwantedThrough =

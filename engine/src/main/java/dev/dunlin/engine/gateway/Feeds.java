@@ -35,6 +35,9 @@ final class Feeds {
   /** How long after an interruption the versions that are sent again may take. */
   private static final long RESEND_WAIT_MILLIS = 1_000;
 
+  /** By then a full disk has let go of a dropped relation's changes, and that is saved. */
+  private static final long DROP_MILLIS = 60_000;
+
   /** How long changes are still kept after the last subscriber here has gone. */
   private final long keepMillis;
 
@@ -47,6 +50,7 @@ final class Feeds {
   private @Nullable Map<Integer, List<Feed>> byRoute;
 
   private final Map<RelationId, Long> keptSinceMillis = new TreeMap<>();
+  private Map<RelationId, Long> droppedSinceMillis = Map.of();
 
   /** The last version that the newest interruption may have lost. */
   private long unsureThrough;
@@ -202,7 +206,24 @@ final class Feeds {
             }
             return expired;
           });
+      withdrawDropped(cluster.epochCatalog().watches().justDropped());
     }
+  }
+
+  /** A node that has followed the relation does so. The others step in if it is gone. */
+  private void withdrawDropped(List<RelationId> dropped) {
+    long nowMillis = gatewayContext.nowMillis();
+    Map<RelationId, Long> next = new HashMap<>();
+    for (RelationId relation : dropped) {
+      long sinceMillis =
+          Math.max(resumedAtMillis, droppedSinceMillis.getOrDefault(relation, nowMillis));
+      if (nowMillis - sinceMillis > (keptSinceMillis.containsKey(relation) ? 1 : 2) * DROP_MILLIS) {
+        announce(relation, Command.Interest.NONE);
+      } else {
+        next.put(relation, sinceMillis);
+      }
+    }
+    droppedSinceMillis = next;
   }
 
   private boolean closes(RelationId relation, Feed feed) {

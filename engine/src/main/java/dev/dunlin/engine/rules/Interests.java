@@ -1,5 +1,7 @@
 package dev.dunlin.engine.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
@@ -21,11 +23,18 @@ final class Interests {
 
   private final Map<RelationId, Audience> audiences = new TreeMap<>();
 
+  /**
+   * One wish for each relation that has been dropped, until any node withdraws it. So a start knows
+   * that the room of its changes may yet have to be given back.
+   */
+  private final Map<RelationId, CatalogStateMachine.Dated> dropped = new TreeMap<>();
+
   void set(RelationId relation, NodeId node, Command.Interest interest, long firstEpoch) {
     Audience audience =
         audiences.computeIfAbsent(relation, _ -> new Audience(firstEpoch, new TreeMap<>()));
     if (interest == Command.Interest.NONE) {
       audience.byNode().remove(node);
+      dropped.remove(relation);
     } else {
       audience.byNode().put(node, interest);
     }
@@ -36,11 +45,12 @@ final class Interests {
 
   void clear() {
     audiences.clear();
+    dropped.clear();
   }
 
   /** One notice for each wish that stands. */
   List<CatalogStateMachine.Dated> standing() {
-    List<CatalogStateMachine.Dated> standing = new ArrayList<>();
+    List<CatalogStateMachine.Dated> standing = new ArrayList<>(dropped.values());
     audiences.forEach((relation, audience) ->
         audience
             .byNode()
@@ -56,11 +66,18 @@ final class Interests {
    * of one that gave way to other columns are still owed to the subscribers that are behind.
    */
   Watches watches(CatalogVersion catalog, Plan plan) {
-    audiences
-        .keySet()
-        .removeIf(origin -> catalog.isDropped(origin) && catalog.successorOf(origin).isEmpty());
+    for (RelationId origin : List.copyOf(audiences.keySet())) {
+      if (catalog.isDropped(origin) && catalog.successorOf(origin).isEmpty()) {
+        Audience audience = requireNonNull(audiences.remove(origin));
+        if (catalog.level().isAtLeast(Level.V8)) {
+          NodeId node = audience.byNode().keySet().iterator().next();
+          Command.Watch wish = new Command.Watch(node, 0, origin, Command.Interest.KEEP);
+          dropped.put(origin, new CatalogStateMachine.Dated(audience.firstEpoch(), wish));
+        }
+      }
+    }
     Watches watches =
-        new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>());
+        new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>(), List.copyOf(dropped.keySet()));
     Map<RelationId, Audience> all = withSuccessors(catalog);
     SinkRules.tablesToKeep(catalog).forEach((table, epoch) -> keepFrom(epoch, table, all));
     all.forEach((relation, audience) -> {

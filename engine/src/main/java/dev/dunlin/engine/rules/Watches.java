@@ -13,13 +13,16 @@ import java.util.Set;
  * @param feeds the routes that carry changes to some node
  * @param endedFrom for each that gave way to other columns, the epoch from which its changes were
  *     kept
+ * @param justDropped those that were dropped while they had an audience, in about the last minute
+ *     that the cluster has run
  */
 public record Watches(
     Map<RelationId, Watched> byRelation,
     Set<RelationId> views,
     Set<Integer> feeds,
-    Map<RelationId, Long> endedFrom) {
-  static final Watches NONE = new Watches(Map.of(), Set.of(), Set.of(), Map.of());
+    Map<RelationId, Long> endedFrom,
+    List<RelationId> justDropped) {
+  static final Watches NONE = new Watches(Map.of(), Set.of(), Set.of(), Map.of(), List.of());
 
   /** The epoch from which a relation's changes have been kept with no gap, if they are kept. */
   public long keptFrom(RelationId origin) {

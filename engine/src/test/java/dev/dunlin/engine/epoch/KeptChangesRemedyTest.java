@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.message.Shortage;
 import dev.dunlin.engine.rules.Watches;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class KeptChangesRemedyTest {
   /** Somebody may resume from the first epoch. */
   private static final Watches WATCHES =
-      new Watches(Map.of(), Set.of(), Set.of(), Map.of(new RelationId(1), 1L));
+      new Watches(Map.of(), Set.of(), Set.of(), Map.of(new RelationId(1), 1L), List.of());
 
   @Test
   void aDeleteThatLeavesTheDisksJustAboveTheirReserveTakesTheChangesAlong() {

@@ -76,6 +76,28 @@ class KeptChangesTest {
   }
 
   @Test
+  void aDropFreesThemThoughAllNodesRestartJustAfterIt() {
+    limitDisks();
+    long early = follow("other");
+    console.define(database(), "CREATE TABLE gone (k INT)");
+    follow("gone");
+    console.define(database(), "DROP TABLE gone");
+    console.scheduler.runFor(70 * SECOND);
+    follow("t");
+    fill(key -> key % ROWS_AT_ONCE);
+    restartAll();
+    console.scheduler.runFor(30 * SECOND);
+    assertThat(resume("other", early)).as("after an old DROP").isEqualTo(Console.DONE);
+
+    console.define(database(), "DROP TABLE t");
+    console.scheduler.runFor(8 * SECOND);
+    restartAll();
+    console.scheduler.runFor(60 * SECOND);
+    assertThat(write("INSERT INTO other VALUES (1)")).isEqualTo(Console.DONE);
+    assertThat(mostUsedBytes()).isLessThan(16 << 20);
+  }
+
+  @Test
   void aDropFreesThoseThatNoOtherSubscriberMayWantThoughTheDiskHasRoom() {
     follow("t");
     for (int round = 0; round < 300; round++) {
@@ -120,6 +142,10 @@ class KeptChangesTest {
 
   private void limitDisks() {
     cluster.machines().forEach(machine -> machine.setDiskBytes(DISK_BYTES, 8 << 20));
+    restartAll();
+  }
+
+  private void restartAll() {
     cluster.machines().forEach(machine -> cluster.stop(machine, Cluster.Ending.KILL));
     cluster.machines().forEach(cluster::start);
     console.awaitUntil(cluster::isHealthy);
