@@ -27,6 +27,17 @@ A gateway's producer now starts with a mark that no client's name can have. Logs
 
 **Cost.** A new kind of store. If a change of owners cuts off the answer of an unnamed write of one row, and its shard has returned over 2 MiB before it asks again, it gets `40003`. A large unnamed write with `RETURNING` may start over at such a change. Not measured.
 
+## Named transactions
+
+That fix left out named transactions, whose answers were all in their receipt: the known issue `answers_fill_disk`. A receipt must outlast any `DROP`, but the rows need not, since a repeat whose table is gone gets `40003` anyway.
+
+**Fix.** A statement's returned rows of over 256 bytes travel beside the receipt, by table, in `ReceiptParts`. The name's shard puts each part in that table's store of answers, and joins them again for a repeat or a backup.
+A quota before the commit was not built: it would refuse transactions that work today.
+
+**Tests.** `ReturnedRowsTest.theRowsOfAReceiptOutlastARestartAndGoWithTheirTable`, which needs the new code to compile. `UnboundRepeatsTest.aTransactionGetsTheManyRowsThatEachOfItsTablesFirstReturned` guards the repeats. The script is now in `fixed/`.
+
+**Cost.** A new form of receipt in format 8, and one more copy of the rows in memory. Not measured.
+
 ## What is left
 
-A named transaction's answers are part of its receipt, which belongs to no one table, and must outlast any `DROP`. They stay for the day: the known issue `answers_fill_disk`. No fix was tried.
+Rows stay in the receipt for the day if their table does not exist yet as the commit is applied. So do all answers that a restore has loaded. While its table lives, nothing frees an answer early, since its repeat is promised.

@@ -12,6 +12,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagingTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -137,14 +138,19 @@ public interface Database extends DatabaseWrites, DatabaseReads, DatabaseAdmin {
    * description.
    *
    * @param token that of the {@link #claim} which must still be the name's latest, if any
+   * @param description encoded {@link ReceiptParts}
    */
   record Naming(WriteId name, OptionalLong token, Bytes description) {}
 
   /**
    * {@code version} is that of the commit, or 0 if the name was only {@linkplain #register
-   * registered}.
+   * registered}. {@code rows} are those of {@link ReceiptParts}, less those of dropped tables.
    */
-  record Receipt(long version, Bytes description) {}
+  record Receipt(long version, Bytes description, Map<RelationId, Bytes> rows) {
+    public Receipt(long version, Bytes description) {
+      this(version, description, Map.of());
+    }
+  }
 
   /** The part of the ring from one hash through another, made of whole shards. */
   record Stretch(long first, long last) {

@@ -4,6 +4,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ReceiptParts;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.Outcome;
@@ -83,14 +84,13 @@ final class Registrations {
     switch (written.outcome()) {
       case Outcome.Registered first ->
           pending.answer().accept(Optional.of(new Database.Receipt(0, first.description())));
-      case Outcome.Committed first ->
-          pending
-              .answer()
-              .accept(
-                  Optional.of(
-                      new Database.Receipt(
-                          gatewayContext.numbering().versionOf(first.position()),
-                          first.description())));
+      case Outcome.Committed first -> {
+        long version = gatewayContext.numbering().versionOf(first.position());
+        ReceiptParts parts = ReceiptParts.decode(first.description());
+        pending
+            .answer()
+            .accept(Optional.of(new Database.Receipt(version, parts.description(), parts.rows())));
+      }
       case Outcome.Passed _ -> pending.answer().accept(Optional.empty());
       case Outcome.Rejected rejected -> pending.result().completeExceptionally(rejected.error());
       case Outcome.Applied _, Outcome.Prepared _, Outcome.Postponed _, Outcome.Settled _ ->

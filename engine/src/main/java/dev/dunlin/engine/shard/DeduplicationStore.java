@@ -13,6 +13,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.ReceiptParts;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
@@ -56,6 +57,9 @@ final class DeduplicationStore {
 
   /** A tag that no outcome has. The number of the table whose store has the outcome follows. */
   private static final byte ELSEWHERE = 126;
+
+  /** Stands in a receipt for the rows that are in their table's store. */
+  private static final Bytes ROWS_ELSEWHERE = new Bytes(new byte[0]);
 
   private static final Outcome NOT_KEPT =
       new Outcome.Rejected(
@@ -177,7 +181,45 @@ final class DeduplicationStore {
     outcomes.add(id, from, epoch, encoded);
   }
 
-  /** For one that its gateway has named. The rows that it returns are not stored. */
+  /** The rows that a transaction has returned last as long as their table, if that exists yet. */
+  void rememberReceipt(Command.Register receipt, long epoch, Predicate<RelationId> exists) {
+    ReceiptParts rest =
+        ReceiptParts.decode(receipt.description())
+            .mapRows((table, rows) -> {
+              if (!exists.test(table)) {
+                return Optional.of(rows);
+              }
+              Bytes stored = encode(new Outcome.Registered(rows));
+              answersOf(table).add(receipt.id(), receipt.from(), epoch, stored);
+              return Optional.of(ROWS_ELSEWHERE);
+            });
+    remember(receipt.id(), receipt.from(), epoch, new Outcome.Committed(epoch, rest.encode()));
+  }
+
+  /** Gives a receipt back those of its rows that their tables' stores still have. */
+  static Outcome withRows(
+      Outcome outcome, WriteId id, Function<RelationId, @Nullable OutcomeStore> stores) {
+    if (!(outcome instanceof Outcome.Committed receipt)) {
+      return outcome;
+    }
+    ReceiptParts whole =
+        ReceiptParts.decode(receipt.description())
+            .mapRows((table, rows) ->
+                rows.equals(ROWS_ELSEWHERE)
+                    ? Optional.ofNullable(stores.apply(table)).flatMap(store -> rowsIn(store, id))
+                    : Optional.of(rows));
+    return new Outcome.Committed(receipt.position(), whole.encode());
+  }
+
+  private static Optional<Bytes> rowsIn(OutcomeStore store, WriteId id) {
+    return store.piecesOf(id, 0).stream()
+        .filter(piece -> piece.from() == Command.Register.PLACE)
+        .map(piece -> (Outcome.Registered) Outcome.read(new WireReader(piece.bytes().array())))
+        .map(Outcome.Registered::description)
+        .findAny();
+  }
+
+  /** For a piece that its gateway has named. The rows that it returns are not stored. */
   void rememberUnnamed(WriteId id, int from, long epoch, Outcome outcome, boolean isAwaited) {
     Bytes encoded = encode(outcome);
     if (isLargeAnswer(outcome, encoded)) {
@@ -231,7 +273,7 @@ final class DeduplicationStore {
                 .map(Piece::bytes)
                 .findAny();
     return encoded
-        .map(bytes -> Outcome.read(new WireReader(bytes.array())))
+        .map(bytes -> withRows(Outcome.read(new WireReader(bytes.array())), id, answers::get))
         .orElseGet(() -> new Outcome.Rejected(Violations.dropped()));
   }
 

@@ -6,6 +6,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -193,6 +194,7 @@ public final class ShardExport {
   private long addWrite(WriteId name, List<Piece> pieces, BatchBuilder rows) {
     List<RestoredWrite> parts = new ArrayList<>();
     List<Piece> own = new ArrayList<>();
+    long bytes = 0;
     for (Piece piece : pieces) {
       if (RestoredWrite.is(piece)) {
         parts.add(RestoredWrite.decode(piece));
@@ -200,7 +202,10 @@ public final class ShardExport {
         own.add(piece);
       } else if (piece.from() == Command.Register.PLACE && range.holds(name.hash())) {
         HashRange home = new HashRange(name.hash(), name.hash());
-        addWrite(name, Command.Register.PLACE, home, piece.bytes(), rows);
+        Outcome whole = DeduplicationStore.withRows(outcomeOf(name, piece), name, this::answersOf);
+        byte[] outcome = WireWriter.encode(whole::write);
+        addWrite(name, Command.Register.PLACE, home, new Bytes(outcome), rows);
+        bytes += outcome.length;
       }
     }
     if (!own.isEmpty()) {
@@ -211,7 +216,6 @@ public final class ShardExport {
               own.stream().map(Piece::from).toList(),
               own.stream().map(piece -> outcomeOf(name, piece)).toList()));
     }
-    long bytes = 0;
     for (RestoredWrite whole : parts) {
       RestoredWrite part = whole.within(range);
       if (!part.range().isEmpty()) {
@@ -228,9 +232,13 @@ public final class ShardExport {
     rows.add(1, range.first(), range.last(), name.producer(), name.sequence(), place, outcome);
   }
 
+  private OutcomeStore answersOf(RelationId table) {
+    return new OutcomeStore(state, Store.ANSWERS.number(table.number()));
+  }
+
   private Outcome outcomeOf(WriteId name, Piece piece) {
     return DeduplicationStore.tableOf(piece)
-        .map(table -> new OutcomeStore(state, Store.ANSWERS.number(table.number())))
+        .map(this::answersOf)
         .map(answers -> answers.piecesOf(name, 0))
         .orElse(List.of(piece))
         .stream()

@@ -17,6 +17,7 @@ import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
@@ -129,11 +130,7 @@ final class TableWrites {
           } else if (tables.deduplicationStore().earlier(receipt.id(), receipt.from()) == null) {
             tables
                 .deduplicationStore()
-                .remember(
-                    receipt.id(),
-                    receipt.from(),
-                    epoch,
-                    new Outcome.Committed(epoch, receipt.description()));
+                .rememberReceipt(receipt, epoch, table -> catalog.find(table).orElse(null) instanceof Relation.Table);
           }
         });
     prepared = new PreparedPieces();

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.api.ReceiptParts;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.segment.LsmTree;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +52,29 @@ class ReturnedRowsTest {
     assertThat(rowsIn(Store.OUTCOMES.number(0))).isOne();
     deduplicationStore.removeAnswersOf(TABLE::equals);
     assertThat(stateOf(NAME)).isEqualTo(SqlState.UNDEFINED_TABLE);
+  }
+
+  @Test
+  void theRowsOfAReceiptOutlastARestartAndGoWithTheirTable() {
+    RelationId unborn = new RelationId(9);
+    Bytes description = new Bytes(new byte[] {16});
+    Bytes rows = new Bytes(new byte[10_000]);
+    ReceiptParts parts = new ReceiptParts(description, Map.of(TABLE, rows, unborn, description));
+    deduplicationStore.rememberReceipt(
+        new Command.Register(new NodeId(0), 1, NAME, new ShardId(0), parts.encode()),
+        1,
+        TABLE::equals);
+    restartAfter(1);
+    assertThat(rowsIn(Store.OUTCOMES.number(0))).isOne();
+    assertThat(receipt()).isEqualTo(parts);
+
+    deduplicationStore.removeAnswersOf(TABLE::equals);
+    assertThat(receipt()).isEqualTo(new ReceiptParts(description, Map.of(unborn, description)));
+  }
+
+  private ReceiptParts receipt() {
+    Outcome receipt = deduplicationStore.earlier(NAME, Command.Register.PLACE);
+    return ReceiptParts.decode(((Outcome.Committed) receipt).description());
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -108,6 +109,28 @@ class UnboundRepeatsTest {
       db.setAutoCommit(!inBlock);
       assertThat(copyFrom(type)).isEqualTo(5);
     }
+  }
+
+  @Test
+  void aTransactionGetsTheManyRowsThatEachOfItsTablesFirstReturned() throws SQLException {
+    run(db, "CREATE TABLE made (id INT PRIMARY KEY, n INT); INSERT INTO made VALUES (7, 7)");
+    List<List<String>> answers = new ArrayList<>();
+    for (int tries = 0; tries < 2; tries++) {
+      db.setAutoCommit(false);
+      run(db, name);
+      for (String table : List.of("kept", "made", "kept")) {
+        answers.add(rows(db, "UPDATE " + table + " SET n = n + 1 RETURNING *"));
+        answers.add(
+            rows(
+                db,
+                "INSERT INTO %s SELECT i, i * i FROM generate_series(%d000, %2$d499) i RETURNING *"
+                    .formatted(table, answers.size() % 6)));
+      }
+      db.setAutoCommit(true);
+      dropStaging();
+    }
+    assertThat(answers.subList(6, 12)).isEqualTo(answers.subList(0, 6));
+    assertThat(rows(db, "SELECT count(*) FROM kept")).containsExactly("1002");
   }
 
   @Test

@@ -77,7 +77,8 @@ record NameUse(Kind kind, Optional<Transcript.Reader> answers, Optional<Bytes> r
 
   private static NameUse in(Database.Receipt receipt) {
     if (receipt.version() > 0) {
-      return committed(new Transcript.Reader(CommitRecord.decode(receipt.description()).answers()));
+      Bytes answers = CommitRecord.decode(receipt.description()).answers();
+      return committed(new Transcript.Reader(answers, receipt.rows()));
     }
     return NamedWrite.mayBeOfFormat5Commit(receipt.description())
         ? FORMAT_5

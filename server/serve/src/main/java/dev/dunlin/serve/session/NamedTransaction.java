@@ -76,12 +76,17 @@ final class NamedTransaction implements AutoCloseable {
             .filter(found -> found.version() > 0)
             .map(found -> {
               CommitRecord record = CommitRecord.decode(found.description());
-              return new First(found.version(), record, new Transcript.Reader(record.answers()));
+              return new First(found.version(), record, new Transcript.Reader(record.answers(), found.rows()));
             });
     registered =
         registration.filter(_ -> first.isEmpty()).map(_ -> new Format5Transaction(session, name));
     share = session.memory().open("this transaction");
-    share.take(receipt.map(found -> found.description().array().length).orElse(0));
+    share.take(receipt.map(NamedTransaction::bytesOf).orElse(0));
+  }
+
+  private static int bytesOf(Database.Receipt receipt) {
+    return receipt.description().array().length
+        + receipt.rows().values().stream().mapToInt(rows -> rows.array().length).sum();
   }
 
   /** What its earlier tries have made of the name. */
@@ -110,7 +115,7 @@ final class NamedTransaction implements AutoCloseable {
     Transcript.Done done =
         first.isPresent()
             ? repeat(first.get(), statement, text, table)
-            : run(statement, text, returning, own);
+            : run(statement, text, table, returning, own);
     statements.add(new Standing(statement, done.fingerprint()));
     return new Database.Saved(
         0,
@@ -187,7 +192,7 @@ final class NamedTransaction implements AutoCloseable {
     }
   }
 
-  private Transcript.Done run(Bytes statement, Bytes text, boolean returning, Write write)
+  private Transcript.Done run(Bytes statement, Bytes text, Relation.Table table, boolean returning, Write write)
       throws IOException {
     Database.Saved saved;
     try {
@@ -195,7 +200,7 @@ final class NamedTransaction implements AutoCloseable {
     } catch (SqlException error) {
       // Such a statement is bound again, and its client sees no error.
       if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
-        note(new Transcript.Failed(statement, error), text);
+        note(new Transcript.Failed(statement, error), text, table);
       }
       throw unlessOvertaken(error);
     }
@@ -208,14 +213,14 @@ final class NamedTransaction implements AutoCloseable {
             returned.isEmpty()
                 ? Optional.empty()
                 : Optional.of(session.versions().returned().digest()));
-    note(done, text);
+    note(done, text, table);
     return done;
   }
 
-  private void note(Transcript.Entry entry, Bytes text) {
+  private void note(Transcript.Entry entry, Bytes text, Relation.Table table) {
     int before = transcript.bytes();
     transcript.add(session.versions().text(), session.versions()::signature);
-    transcript.add(entry, text);
+    transcript.add(entry, text, table.id());
     share.growAnyway(2L * (transcript.bytes() - before) + 128);
     checkKept(session, transcript.bytes());
   }
@@ -244,7 +249,12 @@ final class NamedTransaction implements AutoCloseable {
           .withDetail("Nothing of this try was saved. To write to this table, use a new name.");
     }
     return switch (entry.orElseThrow(this::otherRequest)) {
-      case Transcript.Failed failed -> throw failed.error();
+      case Transcript.Failed failed -> {
+        if (failed.error().state().equals(SqlState.OUTCOME_UNKNOWN)) {
+          session.deferred().otherFailures().noteDoubt();
+        }
+        throw failed.error();
+      }
       case Transcript.Done done -> {
         if (!done.returned().isEmpty()) {
           restoreReturning(earlier, done, table);

@@ -4,15 +4,20 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.ReceiptParts;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -46,14 +51,48 @@ final class Transcript {
 
   private static final int SIGNATURES_MAX = 32;
 
+  /** Returned rows of up to this size stay in their entry. */
+  private static final int INLINE_BYTES_MAX = 256;
+
+  /** Stands before the count of an entry whose rows are in their table's part. */
+  private static final long ROWS_APART = -1;
+
   /** The hashes of the texts whose signatures it has. */
   private final Set<Integer> signed = new HashSet<>();
 
   /** It is kept encoded, which takes a small part of the memory. */
   private final WireWriter entries = new WireWriter();
 
+  private final Map<RelationId, WireWriter> rowsByTable = new TreeMap<>();
+  private int rowBytes;
+
   /** {@code text} is the statement's fingerprint without its table. */
   void add(Entry entry, Bytes text) {
+    begin(entry, text);
+    switch (entry) {
+      case Done done -> BatchCodec.write(done.returned(), entries.writeLong(done.rowCount()));
+      case Failed failed -> failed.error().write(entries);
+    }
+  }
+
+  /** The same for a write of this table. No repeat can ask for its rows once that is dropped. */
+  void add(Entry entry, Bytes text, RelationId table) {
+    if (entry instanceof Done done) {
+      byte[] rows = WireWriter.encode(out -> BatchCodec.write(done.returned(), out));
+      if (rows.length > INLINE_BYTES_MAX) {
+        WireWriter part = rowsByTable.computeIfAbsent(table, _ -> new WireWriter());
+        begin(entry, text);
+        entries.writeLong(ROWS_APART).writeLong(done.rowCount());
+        entries.writeInt(table.number()).writeInt(part.size()).writeInt(rows.length);
+        part.writeRaw(rows, 0, rows.length);
+        rowBytes += rows.length;
+        return;
+      }
+    }
+    add(entry, text);
+  }
+
+  private void begin(Entry entry, Bytes text) {
     WireWriter columns = new WireWriter(16);
     if (entry instanceof Done done) {
       done.columns().ifPresent(digest -> digest.write(columns));
@@ -62,10 +101,6 @@ final class Transcript {
     System.arraycopy(columns.toBytes(), 0, key, TEXT_END, columns.size());
     System.arraycopy(text.array(), 0, key, Fingerprint.BYTES, TEXT_BYTES);
     entries.writeBytes(key).writeBoolean(entry instanceof Done);
-    switch (entry) {
-      case Done done -> BatchCodec.write(done.returned(), entries.writeLong(done.rowCount()));
-      case Failed failed -> failed.error().write(entries);
-    }
   }
 
   /** Keeps the first signature of each text, as the answer of a statement that nobody can send. */
@@ -88,19 +123,23 @@ final class Transcript {
   }
 
   int bytes() {
-    return entries.size();
+    return entries.size() + rowBytes;
   }
 
-  Bytes encode() {
-    return new Bytes(entries.toBytes());
+  ReceiptParts encode() {
+    Map<RelationId, Bytes> rows = new TreeMap<>();
+    rowsByTable.forEach((table, part) -> rows.put(table, new Bytes(part.toBytes())));
+    return new ReceiptParts(new Bytes(entries.toBytes()), rows);
   }
 
   /** Gives the entries of a saved one, as a repeat comes to them. */
   static final class Reader {
     private final WireReader all;
+    private final Map<RelationId, Bytes> rowsByTable;
     private WireReader unread;
 
-    Reader(Bytes encoded) {
+    Reader(Bytes encoded, Map<RelationId, Bytes> rowsByTable) {
+      this.rowsByTable = rowsByTable;
       all = new WireReader(encoded.array());
       unread = all;
     }
@@ -137,18 +176,38 @@ final class Transcript {
           .isPresent();
     }
 
-    private static Optional<Entry> find(WireReader in, Predicate<byte[]> isWanted) {
+    private Optional<Entry> find(WireReader in, Predicate<byte[]> isWanted) {
       while (in.remaining() > 0) {
         byte[] key = in.readBytes();
         Entry entry =
             in.readBoolean()
-                ? new Done(statementOf(key), in.readLong(), BatchCodec.read(in), columnsOf(key))
+                ? readDone(key, in)
                 : new Failed(statementOf(key), SqlException.read(in));
         if (isWanted.test(key)) {
           return Optional.of(entry);
         }
       }
       return Optional.empty();
+    }
+
+    private Entry readDone(byte[] key, WireReader in) {
+      long first = in.readLong();
+      if (first != ROWS_APART) {
+        return new Done(statementOf(key), first, BatchCodec.read(in), columnsOf(key));
+      }
+      long rowCount = in.readLong();
+      Bytes part = rowsByTable.get(new RelationId(in.readInt()));
+      int from = in.readInt();
+      int to = from + in.readInt();
+      if (part == null) {
+        return new Failed(
+            statementOf(key),
+            new SqlException(
+                SqlState.OUTCOME_UNKNOWN,
+                "the transaction has been saved, but the rows that it returned were dropped with their table"));
+      }
+      Batch returned = BatchCodec.read(new WireReader(Arrays.copyOfRange(part.array(), from, to)));
+      return new Done(statementOf(key), rowCount, returned, columnsOf(key));
     }
 
     private static Optional<ReturnedColumns.Digest> columnsOf(byte[] key) {

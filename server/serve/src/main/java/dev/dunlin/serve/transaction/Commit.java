@@ -8,6 +8,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ReceiptParts;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
@@ -38,12 +39,11 @@ public final class Commit {
   }
 
   /** A transaction's name, the token of its {@link Database#claim}, and what to keep under it. */
-  public record Name(WriteId id, long token, Bytes request, Bytes standing, Bytes answers) {
+  public record Name(WriteId id, long token, Bytes request, Bytes standing, ReceiptParts answers) {
     Database.Naming with(Optional<RelationId> staging) {
+      Bytes record = new CommitRecord(request, standing, answers.description(), staging).encode();
       return new Database.Naming(
-          id,
-          OptionalLong.of(token),
-          new CommitRecord(request, standing, answers, staging).encode());
+          id, OptionalLong.of(token), new ReceiptParts(record, answers.rows()).encode());
     }
   }
 
