@@ -17,3 +17,9 @@
 
 **Cost.** Before a cluster's first safe cut, or the first after a conversion from format 4, a roster may find two cuts that are not yet stored. A replica with no room for copies then fetches the earlier one only once it has room, and no cut gets safe meanwhile.
 An independent tester (a model) of the fix killed a new cluster at its first deltas, with `--checkpoint-millis 10`. In 1 round of 14, no checkpoint followed in the 6 s that were watched. That was not repeated, nor tried without the fix. The fix is kept, since the bug kept a cluster down.
+
+## An attempt at that wait
+
+A test in `CheckpointsTest` showed it: save three cuts with none safe, and then let a roster put a node with no room into the group.
+The owner's status was given one more number: where the deltas begin that its engine has saved and that are not safe yet. Replicas took those for new deltas, and that test passed.
+But `SmallDiskTest.aFullNodeThatIsTakenBackLeavesRoomForDeletes` then got `53000` in its load. It still failed when the number was sent only until a cut was safe. The cause was not traced, and the change was undone.

@@ -12,7 +12,12 @@ def test(cluster):
     cluster.found()
     cluster.must("CREATE TABLE pay (id INT PRIMARY KEY, shop INT, x BIGINT)")
     cluster.load("pay", "i, 1, i", 100_000, 20_000)
-    for statement in (VIEW, "SELECT max(s) FROM v", "UPDATE pay SET x = x + 1 WHERE id % 5000 = 0", "SELECT max(s) FROM v"):
+    for statement in (
+        VIEW,
+        "SELECT max(s) FROM v",
+        "UPDATE pay SET x = x + 1 WHERE id % 5000 = 0",
+        "SELECT max(s) FROM v",
+    ):
         answer = cluster.ask(statement, seconds=100)
         print(answer)
         cluster.expect_all_live(f"{statement[:30]}, which gave {answer}", seconds=3)

@@ -77,7 +77,12 @@ final class Interests {
       }
     }
     Watches watches =
-        new Watches(new HashMap<>(), new LinkedHashSet<>(), new HashSet<>(), new HashMap<>(), List.copyOf(dropped.keySet()));
+        new Watches(
+            new HashMap<>(),
+            new LinkedHashSet<>(),
+            new HashSet<>(),
+            new HashMap<>(),
+            List.copyOf(dropped.keySet()));
     Map<RelationId, Audience> all = withSuccessors(catalog);
     SinkRules.tablesToKeep(catalog).forEach((table, epoch) -> keepFrom(epoch, table, all));
     all.forEach((relation, audience) -> {

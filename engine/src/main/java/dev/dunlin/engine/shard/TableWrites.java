@@ -130,7 +130,10 @@ final class TableWrites {
           } else if (tables.deduplicationStore().earlier(receipt.id(), receipt.from()) == null) {
             tables
                 .deduplicationStore()
-                .rememberReceipt(receipt, epoch, table -> catalog.find(table).orElse(null) instanceof Relation.Table);
+                .rememberReceipt(
+                    receipt,
+                    epoch,
+                    table -> catalog.find(table).orElse(null) instanceof Relation.Table);
           }
         });
     prepared = new PreparedPieces();

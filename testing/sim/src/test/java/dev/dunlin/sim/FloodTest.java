@@ -182,10 +182,12 @@ class FloodTest {
                 "sum(amount) OVER (ORDER BY id ROWS BETWEEN %d PRECEDING AND UNBOUNDED FOLLOWING)"
                     ::formatted)
             .collect(Collectors.joining(", "));
-    String select = "SELECT max(n) AS n FROM (SELECT greatest(%s) AS n FROM few) s".formatted(calls);
+    String select =
+        "SELECT max(n) AS n FROM (SELECT greatest(%s) AS n FROM few) s".formatted(calls);
     shop.define("CREATE TABLE few (id INT PRIMARY KEY, amount INT)");
     shop.view("live", select);
-    shop.view("one", "SELECT max(n) AS n FROM (SELECT sum(amount) OVER (ORDER BY id) n FROM few) s");
+    shop.view(
+        "one", "SELECT max(n) AS n FROM (SELECT sum(amount) OVER (ORDER BY id) n FROM few) s");
     shop.write(
         IntStream.range(0, 400)
             .mapToObj("(%d, 0)"::formatted)

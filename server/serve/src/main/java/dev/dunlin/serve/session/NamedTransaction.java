@@ -76,7 +76,8 @@ final class NamedTransaction implements AutoCloseable {
             .filter(found -> found.version() > 0)
             .map(found -> {
               CommitRecord record = CommitRecord.decode(found.description());
-              return new First(found.version(), record, new Transcript.Reader(record.answers(), found.rows()));
+              return new First(
+                  found.version(), record, new Transcript.Reader(record.answers(), found.rows()));
             });
     registered =
         registration.filter(_ -> first.isEmpty()).map(_ -> new Format5Transaction(session, name));
@@ -192,7 +193,8 @@ final class NamedTransaction implements AutoCloseable {
     }
   }
 
-  private Transcript.Done run(Bytes statement, Bytes text, Relation.Table table, boolean returning, Write write)
+  private Transcript.Done run(
+      Bytes statement, Bytes text, Relation.Table table, boolean returning, Write write)
       throws IOException {
     Database.Saved saved;
     try {
