@@ -10,6 +10,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.Command;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.shard.OutcomeStore.Piece;
+import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -105,7 +106,14 @@ record RestoredWrite(HashRange range, Outcome outcome) {
     List<Outcome.Applied> saved = new ArrayList<>();
     for (RestoredWrite each : met) {
       if (!(each.outcome instanceof Outcome.Applied applied)) {
-        return each.outcome;
+        // A recall leaves this refusal on the shards that had none of a saved write's rows.
+        boolean mayBeOfRecall =
+            each.outcome instanceof Outcome.Rejected(SqlException error)
+                && error.state().equals(SqlState.INVALID_PARAMETER);
+        return mayBeOfRecall && answerWithoutRows(met).equals(IN_PART)
+            ? new Outcome.Rejected(
+                Violations.unknownOutcome("the restored backup has some or all of its first try"))
+            : each.outcome;
       }
       saved.add(applied);
     }

@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** The repeat of a saved write cannot run. It must not be told that nothing is saved. */
 @Timeout(120)
@@ -334,6 +335,57 @@ class FailedRepeatsTest {
       run(admin, ofGood.equals(SAVED) ? "COMMIT;" + RECREATE : "ROLLBACK");
     }
     assertThat(rows(admin, "TABLE source")).isEmpty();
+  }
+
+  @Test
+  void oneThatListedItsKeysAndNowSearchesChangesNothing() throws SQLException {
+    run(admin, "ALTER TABLE t ADD n INT DEFAULT 7");
+    run(admin, "INSERT INTO t SELECT generate_series(1, 100)");
+    String delete = "DELETE FROM t WHERE id = 7";
+    run(admin, name + delete);
+    run(admin, "ALTER TABLE t RENAME id TO old; ALTER TABLE t RENAME n TO id");
+    run(admin, name);
+    assertThat(run(admin, delete)).isOne();
+    assertThat(rows(admin, "SELECT count(*) FROM t")).containsExactly("99");
+  }
+
+  @Test
+  void aTransactionOnceItsParameterHasAWiderType() throws SQLException {
+    for (String expected : List.of(SAVED, "22023", "40003")) {
+      run(admin, "BEGIN;" + name);
+      try (PreparedStatement insert = admin.prepareStatement("INSERT INTO source VALUES (?)")) {
+        insert.setObject(1, expected.equals("22023") ? "6" : "5", Types.OTHER);
+        assertThat(outcomeOf(insert::execute)).isEqualTo(expected);
+      }
+      run(admin, expected.equals(SAVED) ? "COMMIT" : "ROLLBACK");
+      if (expected.equals("22023")) {
+        run(admin, "ALTER TABLE source ALTER id TYPE BIGINT");
+      }
+    }
+  }
+
+  @Test
+  void aCopyDuringWhichAColumnIsDropped() throws SQLException {
+    run(admin, name);
+    assertThat(copy(admin, "1\ta\n")).isEqualTo(SAVED);
+    run(admin, name);
+    CopyIn copy = admin.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY t FROM STDIN");
+    copy.writeToCopy(new byte[] {'1', '\t', 'a', '\n'}, 0, 4);
+    try (Connection other = CLUSTER.connect(0, "&user=admin")) {
+      run(other, "ALTER TABLE t DROP x");
+    }
+    assertThat(outcomeOf(copy::endCopy)).isIn(SAVED, "40003");
+  }
+
+  @Test
+  void itsRowsKeepTheirOrderAfterARename() throws SQLException {
+    run(admin, "INSERT INTO t SELECT generate_series(1, 6)");
+    String update = "UPDATE t SET x = 'a' WHERE id IN (1, 2, 3, 4, 5, 6) RETURNING id";
+    run(admin, name);
+    List<String> first = rows(admin, update);
+    run(admin, "ALTER TABLE t RENAME x TO y");
+    run(admin, name);
+    assertThat(rows(admin, update)).isEqualTo(first);
   }
 
   private interface Sending {

@@ -72,7 +72,18 @@ record FirstReturning(Session session, Relation.Table table, long version) {
     return fields.stream().map(Field::name).toList();
   }
 
+  /** A restore dates its writes anew, just before their tables begin. */
+  boolean mayBeFromBackup() {
+    return session.database().catalog() instanceof CatalogVersion catalog
+        && (catalog.find(table.id()).isEmpty()
+            || version < catalog.numbering().versionOf(catalog.firstVersion(table.id())));
+  }
+
   private boolean mayHaveChanged(ReturnedColumns own) {
+    // A backup does not have the former names of columns.
+    if (mayBeFromBackup() && own.places().findAny().isPresent()) {
+      return true;
+    }
     Catalog catalog = session.database().catalog();
     boolean mayBeAltered =
         !(catalog instanceof CatalogVersion dated)

@@ -241,6 +241,10 @@ final class NamedTransaction implements AutoCloseable {
 
   private Transcript.Done repeat(First earlier, Bytes statement, Bytes text, Relation.Table table) {
     Optional<Transcript.Entry> entry = earlier.answers().next(statement);
+    if (entry.isEmpty() && ParameterChanges.mayDifferFrom(earlier.answers(), session, table)) {
+      session.deferred().otherFailures().noteDoubt();
+      throw ParameterChanges.inDoubt();
+    }
     if (entry.isEmpty() && earlier.answers().hasText(text)) {
       // Its first answer would tell of rows that this table does not have.
       session.deferred().otherFailures().noteDoubt();

@@ -212,7 +212,7 @@ final class NamedWrite {
         : pastConflicts(attempt);
   }
 
-  private static boolean isInsert(Mutation mutation) {
+  static boolean isInsert(Mutation mutation) {
     return mutation instanceof Mutation.Insert || mutation instanceof Mutation.Upsert;
   }
 
@@ -226,6 +226,10 @@ final class NamedWrite {
     Try first;
     if (searched.isPresent() && !isInsert) {
       first = register(new Try(request, 0, List.of()));
+      if (first.isListed()) {
+        return recallInPlaceOf(otherKeys(), first.encode());
+      }
+      checkHasSearched(first);
     } else {
       long rowsHash = hash(mutation, searched.isPresent() ? varying(mutation.rows()) : List.of());
       boolean keepsOrder = searched.isPresent() && returning.isWanted();
@@ -282,10 +286,11 @@ final class NamedWrite {
         bindingOf(first.request()).map(FirstBinding::returned);
     boolean isFencedOff =
         digest.filter(bound -> StaleWrites.isFencedOff(bound.width(), table)).isPresent();
+    FirstReturning returning = new FirstReturning(session, table, saved.version());
     if (!(mayBeRebound
-        && new OtherBindings(session, id).hasOwnSaved(saved.version(), isFencedOff))) {
-      new FirstReturning(session, table, saved.version())
-          .restore(digest, () -> first.signature().map(WriteSignature::decode));
+        && new OtherBindings(session, id)
+            .hasOwnSaved(saved.version(), isFencedOff && !returning.mayBeFromBackup()))) {
+      returning.restore(digest, () -> first.signature().map(WriteSignature::decode));
     }
     return saved;
   }
@@ -298,7 +303,12 @@ final class NamedWrite {
       return own;
     }
     try {
-      return own.withOrder(orderOf(own, mutation), true);
+      LongColumn order = orderOf(own, mutation);
+      if (mutation instanceof Mutation.Update || mutation instanceof Mutation.Delete) {
+        // These return their rows by hash, and a recall returns them in the logged order.
+        order = new LongColumn(Arrays.stream(order.values()).sorted().toArray());
+      }
+      return own.withOrder(order, true);
     } catch (SqlException _) {
       // The write meets the error of its rows again, once it knows whether it is a repeat.
       return own;
@@ -465,10 +475,9 @@ final class NamedWrite {
       return otherTable("its name was used when \"%s\" was another table".formatted(table.name()));
     }
     return bindingOf(first)
-            .filter(binding -> binding.hasOtherTypesThan(session.versions().text()))
-            .isPresent()
-        ? Violations.unknownOutcome("its name was used when its parameters had other types")
-            .withDetail("Nothing of this try was saved.")
+            .map(binding -> binding.hasOtherTypesThan(session.versions().text()))
+            .orElseGet(() -> ParameterChanges.mayHaveWidened(session, table))
+        ? ParameterChanges.inDoubt()
         : mismatch(id, description, session);
   }
 
@@ -505,7 +514,14 @@ final class NamedWrite {
 
   /** For an UPDATE or a DELETE that reads to find its keys. A repeat of it may find others. */
   void registerSearch() {
-    var _ = register(new Try(request, 0, List.of()));
+    checkHasSearched(register(new Try(request, 0, List.of())));
+  }
+
+  /** A try that listed its keys has reached only their shards. The others would apply a search. */
+  private static void checkHasSearched(Try first) {
+    if (first.rowsHash() != 0) {
+      throw otherKeys();
+    }
   }
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */

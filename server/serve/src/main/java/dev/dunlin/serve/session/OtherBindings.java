@@ -32,7 +32,8 @@ record OtherBindings(Session session, WriteId name) {
    * Whether a write that is saved at a version had the running try's binding, and not the first.
    * Throws, and says that it is saved, if that cannot be told.
    *
-   * @param isFirstFencedOff whether no late copy of the first try can have been saved
+   * @param isFirstFencedOff whether the first try cannot have a version after the announced one, by
+   *     a late copy or a restore
    */
   boolean hasOwnSaved(long version, boolean isFirstFencedOff) {
     Optional<Database.Receipt> first;

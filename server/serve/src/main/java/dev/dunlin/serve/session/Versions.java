@@ -21,6 +21,7 @@ final class Versions {
   }
 
   private Registration registration = Registration.NONE;
+  private Registration lastRegistration = Registration.NONE;
   private long seen;
   private long asked;
   private long lastWrite;
@@ -161,6 +162,7 @@ final class Versions {
 
   /** A statement that searches again finds its own first registration. */
   void noteRegistration(Registration found) {
+    lastRegistration = found;
     if (registration == Registration.NONE) {
       registration = found;
     }
@@ -168,6 +170,11 @@ final class Versions {
 
   Registration registration() {
     return registration;
+  }
+
+  /** After a conflict, a write goes on under a further name. This is of the latest. */
+  Registration lastRegistration() {
+    return lastRegistration;
   }
 
   Optional<WriteId> takeWriteId() {

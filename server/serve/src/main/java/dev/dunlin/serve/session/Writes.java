@@ -577,13 +577,22 @@ record Writes(Session session, Reads reads) {
       return SessionMeter.running(
           session, () -> session.deferred().save(table, mutation, returning.isWanted()));
     }
-    session
-        .database()
-        .catalog()
-        .find(table.id())
-        .filter(now -> !now.fields().equals(table.fields()))
-        .ifPresent(now ->
-            StaleWrites.checkNoneIsDropped(StaleWrites.columnsGivenBy(mutation, table), now));
+    try {
+      session
+          .database()
+          .catalog()
+          .find(table.id())
+          .filter(now -> !now.fields().equals(table.fields()))
+          .ifPresent(now ->
+              StaleWrites.checkNoneIsDropped(StaleWrites.columnsGivenBy(mutation, table), now));
+    } catch (SqlException conflict) {
+      // No shard has been asked, so an earlier try may be saved.
+      boolean isRepeat =
+          given.isPresent()
+              && session.versions().lastRegistration() == Versions.Registration.REPEAT;
+      boolean searchesAgain = searched.isPresent() && !NamedWrite.isInsert(mutation);
+      throw isRepeat && !searchesAgain ? FailedRepeat.inDoubt(conflict) : conflict;
+    }
     Optional<WriteId> id = given.map(session.principal()::scoped);
     // Only a named write can be repeated.
     Optional<Database.Stretch> toMark = searched.filter(_ -> id.isPresent());
