@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class AnswerCheck {
   private static final int SELECTED_ROWS_MAX = 200_000;
   private static final int THREADS = 4;
   private static final int SWITCHES_CHECKED_MAX = 10;
+  private static final Duration TIME_PATIENCE = Duration.ofMinutes(1);
 
   /** Opens a connection to the cluster on which reads see at least this position. */
   public interface Cluster {
@@ -96,6 +98,11 @@ public final class AnswerCheck {
             .filter(changes -> !timed.containsKey(changes.sample().view().name()))
             .toList();
     try (Reference reference = new Reference(folder, kept)) {
+      if (views.stream().anyMatch(view -> timed.containsKey(view.name()))) {
+        try (Connection dunlin = cluster.connect(positions.getLast())) {
+          TimeCheck.problem(dunlin, TIME_PATIENCE).ifPresent(problems::add);
+        }
+      }
       List<Selected> selected =
           Parallel.map(
               "could not read a view",

@@ -38,9 +38,6 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
   private static final Pattern PAYMENTS = Pattern.compile("\\b(FROM|JOIN) (payments|kept)\\b");
   private static final String UNDEFINED_FUNCTION = "42883";
 
-  /** More than the clocks of the nodes and of this machine may differ by. */
-  private static final Duration SKEW = Duration.ofSeconds(2);
-
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   /** Gives the payments a retention. */
@@ -64,14 +61,14 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
         awaitStep(connection, retention.dividedBy(4));
         Jdbc.execute(connection, "ALTER TABLE payments SET (retention = '1 year')");
         LocalDateTime horizon = horizon(connection).orElseThrow();
-        if (horizon.isAfter(ago(retention.minus(SKEW)))) {
+        if (horizon.isAfter(ago(retention.minus(TimeCheck.SKEW)))) {
           throw new BenchException("payments up to " + horizon + " have expired too early");
         }
         return new Kept(
             horizon, retention.dividedBy(4), Jdbc.number(connection, "SHOW min_version"), moveMax);
       }
       Jdbc.execute(connection, "ALTER TABLE payments RESET (retention)");
-      LocalDateTime start = ago(retention.minus(SKEW));
+      LocalDateTime start = ago(retention.minus(TimeCheck.SKEW));
       Jdbc.execute(connection, "DELETE FROM payments WHERE event_time < '%s'".formatted(start));
       return new Kept(start, Duration.ZERO, Jdbc.number(connection, "SHOW min_version"), moveMax);
     } catch (SQLException e) {
