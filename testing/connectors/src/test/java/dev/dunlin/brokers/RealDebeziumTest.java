@@ -58,7 +58,7 @@ class RealDebeziumTest {
           "long_keys");
 
   /** For each table that must equal PostgreSQL's, the columns as both can show them. */
-  private static final Map<String, String> COMPARED =
+  static final Map<String, String> COMPARED =
       Map.of(
           "kinds",
           "id, price, rate, made, seen, paid, day, took, opens, closes, tag, extra, weight, share, done, fit, big",
@@ -81,7 +81,7 @@ class RealDebeziumTest {
   void tablesEqualTheDatabasesAlsoAfterConnectSendsAgain(Rig rig) throws Exception {
     try (Connection postgres = PostgresServer.shared().connect()) {
       Map<String, String> login = PostgresServer.shared().environment(postgres);
-      Rig.rows(postgres, script("tables.sql"));
+      Rig.rows(postgres, script("kinds.sql") + script("tables.sql"));
       Rig.rows(postgres, PUBLISH_ALL);
       rig.sql(script("dunlin.sql"));
       Set<String> topics = TABLES.stream().map(RealDebeziumTest::topic).collect(Collectors.toSet());
@@ -145,7 +145,7 @@ class RealDebeziumTest {
           INSERT INTO whole SELECT id, id, 0, string_agg(md5(id || '-' || g), ''), array_agg(random())
             FROM generate_series(0, 3) id, generate_series(1, 2000) g GROUP BY id\
           """);
-      Rig.rows(postgres, script("tables.sql"));
+      Rig.rows(postgres, script("kinds.sql") + script("tables.sql"));
       Rig.rows(postgres, PUBLISH_ALL);
       rig.sql(script("dunlin.sql").replace("CREATE TABLE ", "CREATE TABLE whole_"));
       rig.sql(

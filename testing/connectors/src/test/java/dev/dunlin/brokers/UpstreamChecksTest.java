@@ -56,6 +56,7 @@ class UpstreamChecksTest {
     postgres = PostgresServer.shared().connect();
     login = PostgresServer.shared().environment(postgres);
     upstream(RealDebeziumTest.script("checked.sql"));
+    upstream(RealDebeziumTest.script("kinds.sql").replace("kinds", "up_kinds"));
     example =
         Files.writeString(
             folder.resolve("checked.properties"),
@@ -123,6 +124,25 @@ class UpstreamChecksTest {
           upstream(query.formatted("cardinality")));
     }
     awaitRunning("wide");
+  }
+
+  @Test
+  void manyTypesAndTheirExtremesArriveWithNoCheckWaived() throws Exception {
+    String tables = RealDebeziumTest.script("dunlin.sql");
+    int start = tables.indexOf('(', tables.indexOf("TABLE kinds"));
+    follow("kinds", tables.substring(start, tables.indexOf(';', start)), "");
+    String query = "SELECT " + RealDebeziumTest.COMPARED.get("kinds") + " FROM up_kinds ORDER BY 1";
+    for (String change :
+        List.of(
+            "SELECT add_up_kinds(20)",
+            "UPDATE up_kinds SET done = false; DELETE FROM up_kinds WHERE id = 11",
+            "UPDATE up_kinds SET id = id + 100")) {
+      upstream(change);
+      Rig.await(() -> rig.sql(query), upstream(query));
+    }
+    awaitRunning("kinds");
+    assertThat(rig.sql("SELECT reason FROM up_kinds_rejects")).isEmpty();
+    rig.sql("DROP SOURCE up_kinds");
   }
 
   @Test
