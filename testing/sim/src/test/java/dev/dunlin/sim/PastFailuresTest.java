@@ -133,9 +133,12 @@ class PastFailuresTest {
   }
 
   private boolean isPieceWhileGatewayRuns(byte[] message) {
+    return owners().contains(machine(4)) && isPiece(message);
+  }
+
+  static boolean isPiece(byte[] message) {
     WireReader in = new WireReader(message);
-    return owners().contains(machine(4))
-        && in.readByte() == ROUTED_TAG
+    return in.readByte() == ROUTED_TAG
         && in.readLong() > 0
         && in.readInt() >= 0
         && Message.read(in) instanceof Message.Append;

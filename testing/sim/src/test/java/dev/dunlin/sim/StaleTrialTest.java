@@ -10,11 +10,16 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +55,34 @@ class StaleTrialTest {
     assertThat(console.countRows(other, "SELECT * FROM t WHERE v = 1")).isZero();
   }
 
+  /** It cannot tell whether the old owner judged before it was voted out, or after. */
+  @Test
+  void aGatewayThatStaysInTheClusterKeepsNoVerdictOfTheOldOwner() {
+    Cluster cluster = console.cluster;
+    NodeProcess gateway = cluster.processes().get(2);
+    console.define(other, "CREATE TABLE t (k BIGINT PRIMARY KEY, v INT)");
+    console.write(other, 1, "INSERT INTO t VALUES (%d, 0)".formatted(keys[0]));
+    console.awaitUntil(() -> gateway.database().catalog().find("t").isPresent());
+    List<byte[]> refusals = new ArrayList<>();
+    Predicate<byte[]> isHeld =
+        message ->
+            refusals.isEmpty()
+                ? PastFailuresTest.isPiece(message) && refusals.add(message)
+                : Arrays.equals(message, refusals.getFirst());
+    cluster.network().begin(new Network.Loss(gateway.machine(), isHeld));
+
+    CompletableFuture<Database.Saved> insert = insertBoth(gateway);
+    console.awaitUntil(() -> !refusals.isEmpty());
+    console.write(other, 2, "DELETE FROM t WHERE k = " + keys[0]);
+    assertThat(insert).isNotDone();
+    deposed.membershipMail().shut();
+
+    assertThat(console.outcome(insert)).isEqualTo(Console.DONE);
+    CompletableFuture<Database.Answer> read =
+        console.startRead(other, "SELECT * FROM t WHERE v = 1", insert.join().version());
+    assertThat(console.await(read).rows().size()).isEqualTo(2);
+  }
+
   /** Gives the outcome of an insert on the deposed node, which has missed another write. */
   private String insertBothAfter(String missed) {
     console.awaitUntil(() -> deposed.database().catalog().find("t").isPresent());
@@ -59,14 +92,15 @@ class StaleTrialTest {
     console.write(other, 2, missed);
     assertThat(deposed.isReady()).isTrue();
 
-    CompletableFuture<Database.Saved> insert =
-        console.startWrite(
-            deposed.database(),
-            3,
-            "INSERT INTO t VALUES (%d, 1), (%d, 1)".formatted(keys[0], keys[1]));
+    CompletableFuture<Database.Saved> insert = insertBoth(deposed);
     console.scheduler.runFor(200_000);
     deposed.membershipMail().open();
     return console.outcome(insert);
+  }
+
+  private CompletableFuture<Database.Saved> insertBoth(NodeProcess gateway) {
+    return console.startWrite(
+        gateway.database(), 3, "INSERT INTO t VALUES (%d, 1), (%d, 1)".formatted(keys[0], keys[1]));
   }
 
   private static long[] keysOf(NodeStatus node) {
