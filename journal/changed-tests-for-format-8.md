@@ -37,3 +37,46 @@ No seed or time-out changed, and one limit did. The first three rows were made s
 | `MonitoringTest` | Stricter: the same counts, beside a row that is not saved |
 | `FraudDesk`, `RandomArraysTest` | Code moved to `KeyedInputs` and `LikeTypes`, with the same values, limits and order of random draws |
 | The others | More cases or assertions, or new arguments. `FloodTest` is now left out of `--quick`, but not of a full run |
+
+## Tests that were flaky or loose in 5074c773
+
+A third reviewer (a model), who wrote none of them, checked each. These were run:
+
+| test | verdict |
+|---|---|
+| `CarelessTest` | Its flake is a bug: [the meter cannot tell cold code from slow code](bugs/update-of-wide-rows-was-refused-on-a-cold-node.md). That is now a known issue. Interpreted, its statement takes a third of its allowance, so it can still fail on a core that is three times slower. It is unchanged, and passed one run on three cores |
+| `RealDebeziumTest` | It keeps `unchecked = 'all'`, since it is there for events that the checks refuse. What it had lost is back: `UpstreamChecksTest` follows its table of 17 columns with the example's connector and no check waived |
+| `StaleTrialTest` | A new case has a gateway that stays in the cluster. Without the fix it gets `23505`. Its verdict is from before the vote: a gateway that was kept from the new roster, to ask after it, was voted out too |
+| `AnswerCheck` | Strict now. In `TimeCheck`, the views' time must reach the checker's clock, and not pass it by over 2 s. Under a retention it still skips switches, whose horizons it does not know |
+| `IndexReadsTest` | One of its two new cases fails without the fix. The read after a kill still has no test |
+
+These were only read:
+
+| test | verdict |
+|---|---|
+| `TrialMeterTest` | Right. It pins the documented 427 µs between 400 and 550 |
+| `WideRowsTest` | Left loose. The last query's shards [may still hold memory](bugs/a-query-that-is-too-large-may-first-be-told-to-try-again.md), and then `53200` is the right answer. It must still end at `54000`, with no success and no dead node |
+| `PastFailuresTest`, an owner that is recovering | Left. `Epochs.isLive` also needs every shard's report, which alone prevents that failure, and the script asserts that no node is ready before. It does not guard the test of `firstLive` |
+| `KeptRowsTest` | Strict again: the wait and the second limits are gone |
+| `GrowthTest`, `SourceTest`, `ClientFaultsTest`, the console's test, `CheckpointsTest` | Right. Each change mends the set-up, and no assertion went. `GrowthTest` still passes over a flicker of `stalled`, which is a known issue |
+| `PlacementTest` | Left. The three sizes are [the price of a rule](shards-that-multiply.md#the-price), and not a race |
+| `RandomHistoriesTest` | Left. PostgreSQL cannot judge those refusals, so only their share can be bounded |
+| `DocsExamplesTest` | It runs every example. The manual still has 57 expected rows, where it had 80 |
+| Known issues that are races | Still twelve. They show open bugs, and guard no fix |
+| The simulator's flipped bits, `DiskGrowthTest` | Not checked |
+
+## After 969f8d68
+
+The same reviewer read each change to an existing test or checker up to 3211db86. None had to be made strict again.
+
+| change | verdict |
+|---|---|
+| `ReleasedFormatTest` takes another checkpoint | As strict. It does so only if a shard could not be held, and before anything is restored. One that can never be held cannot pass |
+| `DumpTest` | As strict. It dumps as `admin`, since a new case makes a user, after which unknown names cannot connect. A windowed view is now refused, and the error must have the same text |
+| `WrongClocksTest` | A case went with the change that let the time of views fall, against a promise. [Another fix](bugs/fast-clocks-blind-views.md) has new cases |
+| `UnaskedOrderTest` | `max_by` left the list, since ties by text were a bug. Its answers are checked now, and large documents are a known issue |
+| `PinsTest` | It follows a new rule, with an exact count again: no check while many keys are held |
+| `debezium_misses_a_brief_partition`, `repeat_loses_its_answer_to_a_migration` | Narrowed to what is still open. The first waits up to 90 s, since rows are compared in the background |
+| `FailedRepeatsTest`, `OvertakenStatementsTest`, `UnboundRepeatsTest` | Stricter: the first answer, where `40003` passed |
+| `LargeAnswersTest`, the console's cases | Stricter: more assertions and cases, and exact texts that now name the schema |
+| The others | More cases, or code that moved |

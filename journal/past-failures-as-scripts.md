@@ -27,7 +27,7 @@ Every script asserts its situation. Where that is a race, it tries a row of offs
 Both reach their situation, and check the outcome. The engine has changed around them, and other code seems to give the same protection now.
 
 - With the test of `firstLive` taken out of `Epochs.isLive`, no node got ready while another's log was held up, at any of 16 offsets. A term begins only once every shard has reported.
-- With `Writes.resend` no longer sending a write back to its trial, `StaleTrialTest` passes, since a node that was voted out gives up all its writes. No script has a gateway that stays in the cluster and hears from such an owner.
+- With `Writes.resend` no longer sending a write back to its trial, `StaleTrialTest` passes, since a node that was voted out gives up all its writes. A [later script](changed-tests-for-format-8.md#tests-that-were-flaky-or-loose-in-5074c773) has a gateway that stays in the cluster, and fails without the fix.
 
 ## Narrower than their seeds
 

@@ -16,3 +16,6 @@ The same 4 runs then passed. The meter of views still allows a fixed time for a 
 
 **The first allowance was too small.** At 40 µs for each 256 bytes, the test failed again on a busy machine, now with that message. It is 40 µs for each 96 bytes, so a piece of wide rows may hold a worker for 1 s, where it had 0.4.
 `TrialMeterTest`'s refused cases moved with the limit. The meter still cannot tell cold code from slow code.
+
+**Still open.** A reviewer of tests (a model) kept `Ctype` and `Texts` from the compiler. Twenty calls on each note were then refused, and passed with the compiler. That is the known issue `cold_node_refuses_a_wide_update`.
+In one run under `-Xint`, the two loops of `upper` took 143 µs on a note, of 427 allowed. A copy of `Ctype.isAscii` took 96 of them. Over a `char[]` it took 22, but nine times as long once compiled, so it was left.
