@@ -53,6 +53,17 @@ class PlanShapeTest {
   }
 
   @Test
+  void qualifySeesTheOutputsThatAGroupingSetLeavesOut() {
+    TestDatabase database = new TestDatabase();
+    String rest =
+        " FROM generate_series(1, 1) n GROUP BY %s QUALIFY k IS NULL AND rank() OVER () = 1";
+    assertThat(database.run("SELECT (SELECT 3) AS k" + rest.formatted("ROLLUP (1)")).rows())
+        .containsExactly("[null]");
+    assertThat(database.run("SELECT n, n AS k" + rest.formatted("1, ROLLUP (2)")).rows())
+        .containsExactly("[1, null]");
+  }
+
+  @Test
   void commaJoinsGetKeysAndAvoidCrossProducts() {
     assertThat(
             explain("SELECT a.id FROM a, nothing n, b WHERE b.x = a.x AND n.id = b.y AND a.y > 1"))

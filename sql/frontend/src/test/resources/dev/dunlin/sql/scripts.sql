@@ -3,6 +3,8 @@
 SELECT (SELECT max(id) FROM b), (SELECT max(id) FROM b) + 1, (SELECT max(id) FROM b), count(*) FROM a GROUP BY ROLLUP (1) ORDER BY 1
 SELECT (SELECT max(id) FROM b), grouping((SELECT max(id) FROM b)), sum((SELECT max(id) FROM b) + 1) OVER () FROM a GROUP BY ROLLUP ((SELECT max(id) FROM b)) HAVING (SELECT max(id) FROM b) > 0 ORDER BY (SELECT max(id) FROM b)
 SELECT EXISTS (SELECT FROM b), NOT EXISTS (SELECT FROM b) FROM a GROUP BY CUBE (1) ORDER BY 1
+SELECT (SELECT max(id) FROM b), count(*) OVER (PARTITION BY (SELECT max(id) FROM b)), count(*) OVER (PARTITION BY (SELECT max(id) FROM b) + 1), rank() OVER (ORDER BY (SELECT max(id) FROM b)), count((SELECT max(id) FROM b)) OVER () FROM a GROUP BY ROLLUP (1) ORDER BY 1
+SELECT (SELECT max(id) FROM b) * 2, count(*) OVER w, count(*) OVER (w RANGE 1 PRECEDING), count(*) OVER (w RANGE 1 PRECEDING EXCLUDE CURRENT ROW) FROM a GROUP BY CUBE (1) WINDOW w AS (ORDER BY (SELECT max(id) FROM b) * 2) ORDER BY 1
 -- A collation goes wherever its value does.
 SELECT upper(n), n ~ '^\w+$' FROM (SELECT max(t || 'é' COLLATE "C") AS n FROM a) s
 SELECT upper(max(n COLLATE "C")), upper(max(n)), upper(string_agg(n, '' ORDER BY n COLLATE "C")) FROM (VALUES ('é')) v (n)

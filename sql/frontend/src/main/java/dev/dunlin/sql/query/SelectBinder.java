@@ -87,6 +87,11 @@ final class SelectBinder {
             : node.row().expression().stream()
                 .map(key -> outputOrValue(key, "DISTINCT ON"))
                 .toList();
+    if (!copies.isEmpty()) {
+      // It may name an output that now has a symbol of its own.
+      qualify = qualify();
+      windows.changeKeys(this::asKey);
+    }
 
     boolean groups = node.GROUP() != null || node.HAVING() != null || aggregates.isUsed();
     Flow flow = from.tree().plan(binding.symbols(), where);
@@ -317,8 +322,8 @@ final class SelectBinder {
   }
 
   /**
-   * As in PostgreSQL 15, a grouping set blanks a key of uncorrelated subqueries, but not their
-   * other uses. So this gives each such key a symbol of its own.
+   * As in PostgreSQL 15, a grouping set blanks a key of uncorrelated subqueries, but not their uses
+   * inside other values. So this gives each such key a symbol of its own.
    */
   private void separateUncorrelatedKeys(List<List<Expr>> sets) {
     sets.stream()

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The window functions of one SELECT. */
@@ -38,9 +39,40 @@ final class Windows {
           ? this
           : new Ordered(partition, SortOrder.written(order).then(ties).keys());
     }
+
+    Ordered map(UnaryOperator<Expr> change) {
+      return new Ordered(
+          partition.stream().map(change).toList(),
+          order.stream().map(key -> key.map(change)).toList());
+    }
   }
 
   private record Placed(Ordered rows, WindowCall call) {
+    /** The edges of a RANGE frame are computed from its key, so they change with that. */
+    Placed withKeys(UnaryOperator<Expr> change) {
+      Frame frame =
+          call.frame()
+              .map(edge -> {
+                Expr key = rows.order().getFirst().value();
+                return replaced(edge, key, change.apply(key));
+              });
+      return new Placed(
+          rows.map(change),
+          new WindowCall(call.kind(), call.argument(), frame, call.type(), call.gap(), call.nth()));
+    }
+
+    private static Expr replaced(Expr value, Expr part, Expr by) {
+      if (value.equals(part)) {
+        return by;
+      }
+      return value instanceof Expr.Call call
+          ? new Expr.Call(
+              call.function(),
+              call.arguments().stream().map(argument -> replaced(argument, part, by)).toList(),
+              call.type())
+          : value;
+    }
+
     /**
      * The call with its rows' ties in another order, if it can tell. A longer order has fewer
      * peers, so the frame is written without them.
@@ -182,6 +214,30 @@ final class Windows {
             filter,
             window.excludesOwnRow() ? formula::overOthers : formula::over)
         .of(node, arguments);
+  }
+
+  /**
+   * Gives other values to the terms of PARTITION BY and ORDER BY, once all calls are bound. Terms
+   * that differ must get values that differ.
+   */
+  void changeKeys(UnaryOperator<Expr> change) {
+    used.replaceAll(rows -> rows.map(change));
+    Map<Ranking, Expr> oldRankings = new LinkedHashMap<>(rankings);
+    rankings.clear();
+    oldRankings.forEach(
+        (old, symbol) -> rankings.put(new Ranking(old.kind(), old.rows().map(change)), symbol));
+    List<Placed> oldHalves = List.copyOf(halves);
+    halves.clear();
+    oldHalves.forEach(half -> halves.add(half.withKeys(change)));
+    Map<Ordered, Map<WindowCall, Expr>> oldCalls = new LinkedHashMap<>(calls);
+    calls.clear();
+    oldCalls.forEach((rows, some) ->
+        some.forEach((call, symbol) -> {
+          Placed placed = new Placed(rows, call).withKeys(change);
+          calls
+              .computeIfAbsent(placed.rows(), _ -> new LinkedHashMap<>())
+              .put(placed.call(), symbol);
+        }));
   }
 
   /**
