@@ -8,6 +8,7 @@ from rig.releases import released_launcher
 
 SWAP = "BEGIN; ALTER TABLE t RENAME a TO z; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME z TO b; COMMIT"
 UPDATE = "SET write_id = 'swap:1'; UPDATE t SET a = a + 1 WHERE id = 1 RETURNING a, b"
+KEPT = "SET write_id = 'kept:1'; UPDATE kept SET n = n + 1 RETURNING n"
 INSERTS = [f"SET write_id = 'till:{i}'; INSERT INTO pay (id, cents) VALUES ({i}, 5) RETURNING id" for i in range(1, 21)]
 
 
@@ -16,6 +17,8 @@ def run(cluster, restores):
     cluster.found()
     cluster.must("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)", "INSERT INTO t VALUES (1, 10, 20)")
     cluster.must("CREATE TABLE pay (id INT PRIMARY KEY, cents INT)")
+    cluster.must("CREATE TABLE kept (id INT PRIMARY KEY, n INT)", "INSERT INTO kept VALUES (1, 0)")
+    cluster.must(KEPT)
     first = {write: cluster.must(write) for write in (UPDATE, *INSERTS)}
     cluster.kill(0, 1, 2, how=signal.SIGTERM)
     cluster.launcher = launcher
@@ -41,6 +44,7 @@ def run(cluster, restores):
         target = cluster.enter_context(Cluster(launcher, folder, cluster.port + 10))
         target.found(4)
         assert target.command("restore", "--connect", target.address(0), "--from", backup).returncode == 0
+    assert target.must(KEPT) == [(1,)]
     bad = wrong(target)
     expect(not bad, f"first answers, and those of their repeats: {bad}")
 

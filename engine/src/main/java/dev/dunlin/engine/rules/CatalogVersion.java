@@ -16,6 +16,7 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
@@ -380,12 +381,16 @@ public final class CatalogVersion implements Catalog {
     return with(tableDates.remembering(before.tableDates, version));
   }
 
+  CatalogVersion withFormerNamesOf(SavedCatalog saved) {
+    return with(tableDates.with(names().restoring(saved)));
+  }
+
   /** Notes the names that have changed since another catalog, by whichever definitions. */
   CatalogVersion rememberingNamesOf(CatalogVersion before, long version) {
     return with(
         tableDates.with(
             before.level.isAtLeast(Level.V8)
-                ? before.names().after(before, this, version)
+                ? names().after(before, this, version)
                 : NameHistory.atUpgrade(this, version)));
   }
 

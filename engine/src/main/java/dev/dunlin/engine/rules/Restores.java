@@ -7,6 +7,7 @@ import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.message.ClusterTime;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.OldChecks;
@@ -38,7 +39,11 @@ public final class Restores {
             .sorted(Comparator.comparing(Relation::id))
             .toList();
     Map<RelationId, String> suspensions = new TreeMap<>();
+    Map<RelationId, List<ColumnHistory.Former>> formerNames = new TreeMap<>();
     for (Relation relation : relations) {
+      if (relation instanceof Relation.Table) {
+        formerNames.put(relation.origin(), ColumnHistory.formerNames(relation, catalog));
+      }
       epochCatalog
           .plan()
           .suspension(relation.id())
@@ -58,7 +63,8 @@ public final class Restores {
             .toList(),
         epochCatalog.upgraded() > 0 && epochCatalog.restored() == SavedCatalog.OldWrites.NONE
             ? SavedCatalog.OldWrites.SOME
-            : epochCatalog.restored());
+            : epochCatalog.restored(),
+        formerNames);
   }
 
   /** Without them, a window that has left would come back with a part of its total. */
@@ -155,6 +161,7 @@ public final class Restores {
     return catalog
         .without(catalog.relations())
         .withNew(relations, epoch)
+        .withFormerNamesOf(saved)
         .with(saved.access())
         .with(paused(saved.connectors(), catalog.level()));
   }

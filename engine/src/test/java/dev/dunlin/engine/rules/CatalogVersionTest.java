@@ -62,7 +62,8 @@ class CatalogVersionTest {
             Access.NONE,
             Connectors.NONE,
             List.of(),
-            SavedCatalog.OldWrites.UNKNOWN);
+            SavedCatalog.OldWrites.UNKNOWN,
+            Map.of());
 
     assertThat(Restores.relationsAt(Level.V8, saved)).containsExactly(third);
     assertThat(Restores.relationsAt(Level.V7, saved)).containsExactly(second, third);

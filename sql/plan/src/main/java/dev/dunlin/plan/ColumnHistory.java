@@ -5,6 +5,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A table's part of the {@link NameHistory}. Immutable.
@@ -21,6 +22,19 @@ public record ColumnHistory(List<Former> former, long retypedAt, long reusedAt) 
 
   /** A column is known by its place in the stored rows, which never changes. */
   public record Former(String name, int place) {}
+
+  /** All that a catalog knows of. Level 7 kept only a table's last shapes. */
+  public static List<Former> formerNames(Relation table, Catalog catalog) {
+    Stream<Former> ofShapes =
+        catalog.migrations().shapesOf(table).stream()
+            .flatMap(shape ->
+                DroppedColumns.livePlaces(shape.fields()).stream()
+                    .map(place -> new Former(shape.fields().get(place).name(), place)))
+            .filter(past -> !past.name().equals(table.fields().get(past.place()).name()));
+    return Stream.concat(catalog.names().columnsOf(table).former().stream(), ofShapes)
+        .distinct()
+        .toList();
+  }
 
   ColumnHistory after(List<Field> before, List<Field> now, long epoch) {
     List<Former> names = new ArrayList<>(former);
@@ -43,15 +57,19 @@ public record ColumnHistory(List<Former> former, long retypedAt, long reusedAt) 
   }
 
   void write(WireWriter out) {
-    out.writeList(former, (past, to) -> to.writeString(past.name()).writeInt(past.place()))
-        .writeLong(retypedAt)
-        .writeLong(reusedAt);
+    writeNames(former, out);
+    out.writeLong(retypedAt).writeLong(reusedAt);
   }
 
   static ColumnHistory read(WireReader in) {
-    return new ColumnHistory(
-        in.readList(from -> new Former(from.readString(), from.readInt())),
-        in.readLong(),
-        in.readLong());
+    return new ColumnHistory(readNames(in), in.readLong(), in.readLong());
+  }
+
+  static void writeNames(List<Former> names, WireWriter out) {
+    out.writeList(names, (past, to) -> to.writeString(past.name()).writeInt(past.place()));
+  }
+
+  static List<Former> readNames(WireReader in) {
+    return in.readList(from -> new Former(from.readString(), from.readInt()));
   }
 }

@@ -34,6 +34,15 @@ public record NameHistory(
     return columns.getOrDefault(relation.origin(), ColumnHistory.NONE);
   }
 
+  /** With the former names that a backup has for its tables' columns. */
+  public NameHistory restoring(SavedCatalog saved) {
+    Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
+    saved
+        .formerNames()
+        .forEach((origin, names) -> tables.put(origin, new ColumnHistory(names, 0, 0)));
+    return new NameHistory(vacated, forgottenThrough, tables);
+  }
+
   /** The name that a relation had at an epoch, if it has been renamed since. */
   public Optional<String> formerName(Relation relation, long epoch) {
     return vacated.stream()

@@ -39,7 +39,8 @@ public sealed interface RestoreStep {
           Access.NONE,
           Connectors.NONE,
           List.of(),
-          SavedCatalog.OldWrites.NONE);
+          SavedCatalog.OldWrites.NONE,
+          Map.of());
     }
   }
 

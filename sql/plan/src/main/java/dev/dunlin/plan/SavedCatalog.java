@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param relations by rising id, so each view comes after those that it reads
  * @param suspensions the reason of each view that its own query had suspended
  * @param horizons the last control record that has moved each table's horizon. Level 7 saved none
+ * @param formerNames of each table's columns, by its origin. Level 7 saved none
  */
 public record SavedCatalog(
     Level level,
@@ -29,7 +30,8 @@ public record SavedCatalog(
     Access access,
     Connectors connectors,
     List<Bytes> horizons,
-    OldWrites oldWrites) {
+    OldWrites oldWrites,
+    Map<RelationId, List<ColumnHistory.Former>> formerNames) {
 
   /** Whether formats 4 and 5 made any of its remembered writes. Their order is stored. */
   public enum OldWrites {
@@ -71,6 +73,7 @@ public record SavedCatalog(
     if (level.isAtLeast(Level.V8)) {
       out.writeList(horizons, (step, to) -> to.writeBytes(step.array()));
       oldWrites.write(out);
+      out.writeMap(new TreeMap<>(formerNames), RelationId::write, ColumnHistory::writeNames);
     }
   }
 
@@ -84,6 +87,9 @@ public record SavedCatalog(
         Access.read(in),
         Connectors.read(in),
         level.isAtLeast(Level.V8) ? in.readList(from -> new Bytes(from.readBytes())) : List.of(),
-        level.isAtLeast(Level.V8) ? OldWrites.read(in) : OldWrites.UNKNOWN);
+        level.isAtLeast(Level.V8) ? OldWrites.read(in) : OldWrites.UNKNOWN,
+        level.isAtLeast(Level.V8)
+            ? in.readMap(RelationId::read, ColumnHistory::readNames)
+            : Map.of());
   }
 }

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -248,7 +249,8 @@ class BackupCasesTest {
         saved.access(),
         saved.connectors(),
         List.of(),
-        SavedCatalog.OldWrites.UNKNOWN);
+        SavedCatalog.OldWrites.UNKNOWN,
+        Map.of());
   }
 
   private static Console copy(Console from, int nodes) {

@@ -365,6 +365,23 @@ class FailedRepeatsTest {
   }
 
   @Test
+  void aLongTransactionOnceATableThatItOnlyReadsHasAWiderType() throws SQLException {
+    for (String expected : List.of(SAVED, "40003")) {
+      run(admin, "BEGIN;" + name);
+      for (int id = 100; id < 132; id++) {
+        run(admin, "INSERT INTO t VALUES (%d) RETURNING id".formatted(id));
+      }
+      try (PreparedStatement insert =
+          admin.prepareStatement("INSERT INTO t SELECT 1 FROM source WHERE id = ?")) {
+        insert.setObject(1, "7", Types.OTHER);
+        assertThat(outcomeOf(insert::execute)).isEqualTo(expected);
+      }
+      run(admin, expected.equals(SAVED) ? "COMMIT" : "ROLLBACK");
+      run(admin, "ALTER TABLE source ALTER id TYPE BIGINT");
+    }
+  }
+
+  @Test
   void aCopyDuringWhichAColumnIsDropped() throws SQLException {
     run(admin, name);
     assertThat(copy(admin, "1\ta\n")).isEqualTo(SAVED);

@@ -80,27 +80,23 @@ record FirstReturning(Session session, Relation.Table table, long version) {
   }
 
   private boolean mayHaveChanged(ReturnedColumns own) {
-    // A backup does not have the former names of columns.
-    if (mayBeFromBackup() && own.places().findAny().isPresent()) {
-      return true;
-    }
     Catalog catalog = session.database().catalog();
     boolean mayBeAltered =
         !(catalog instanceof CatalogVersion dated)
+            || mayBeFromBackup()
             || catalog.numbering().versionOf(dated.tableDates().lastAltered()) >= version;
+    List<ColumnHistory.Former> names = ColumnHistory.formerNames(table, catalog);
     return own.functions().newestVersion() > version
-        || (mayBeAltered && own.places().anyMatch(place -> hasTakenItsName(place, catalog)));
+        || (mayBeAltered && own.places().anyMatch(place -> mayHaveTakenItsName(place, names)));
   }
 
-  /** Format 7 kept only the last shapes of a table, with no dates. */
-  private boolean hasTakenItsName(int place, Catalog catalog) {
+  /** A backup of format 7 has no former names, so a dropped column may have had any. */
+  private boolean mayHaveTakenItsName(int place, List<ColumnHistory.Former> names) {
     String name = table.fields().get(place).name();
-    return IntStream.concat(
-            catalog.migrations().shapesOf(table).stream()
-                .mapToInt(shape -> namesOf(shape.fields()).indexOf(name)),
-            catalog.names().columnsOf(table).former().stream()
-                .filter(past -> past.name().equals(name))
-                .mapToInt(ColumnHistory.Former::place))
-        .anyMatch(former -> former >= 0 && former != place);
+    return names.stream().anyMatch(past -> past.name().equals(name) && past.place() != place)
+        || (mayBeFromBackup()
+            && IntStream.range(0, table.fields().size())
+                .filter(other -> table.fields().get(other).isDropped())
+                .anyMatch(dropped -> names.stream().noneMatch(past -> past.place() == dropped)));
   }
 }

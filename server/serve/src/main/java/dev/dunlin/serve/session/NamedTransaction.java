@@ -241,7 +241,7 @@ final class NamedTransaction implements AutoCloseable {
 
   private Transcript.Done repeat(First earlier, Bytes statement, Bytes text, Relation.Table table) {
     Optional<Transcript.Entry> entry = earlier.answers().next(statement);
-    if (entry.isEmpty() && ParameterChanges.mayDifferFrom(earlier.answers(), session, table)) {
+    if (entry.isEmpty() && ParameterChanges.mayDifferFrom(earlier.answers(), session)) {
       session.deferred().otherFailures().noteDoubt();
       throw ParameterChanges.inDoubt();
     }

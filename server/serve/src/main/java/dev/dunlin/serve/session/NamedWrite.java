@@ -476,7 +476,7 @@ final class NamedWrite {
     }
     return bindingOf(first)
             .map(binding -> binding.hasOtherTypesThan(session.versions().text()))
-            .orElseGet(() -> ParameterChanges.mayHaveWidened(session, table))
+            .orElseGet(() -> ParameterChanges.mayHaveWidened(session))
         ? ParameterChanges.inDoubt()
         : mismatch(id, description, session);
   }

@@ -51,6 +51,9 @@ final class Transcript {
 
   private static final int SIGNATURES_MAX = 32;
 
+  /** The key of a note that some text with parameters has no signature. */
+  private static final Bytes LACKS_TYPES = new Fingerprint().add("lacks types").finish();
+
   /** Returned rows of up to this size stay in their entry. */
   private static final int INLINE_BYTES_MAX = 256;
 
@@ -65,6 +68,7 @@ final class Transcript {
 
   private final Map<RelationId, WireWriter> rowsByTable = new TreeMap<>();
   private int rowBytes;
+  private boolean lacksTypes;
 
   /** {@code text} is the statement's fingerprint without its table. */
   void add(Entry entry, Bytes text) {
@@ -105,17 +109,23 @@ final class Transcript {
 
   /** Keeps the first signature of each text, as the answer of a statement that nobody can send. */
   void add(FirstBinding.Text text, Supplier<WriteSignature> signature) {
-    if (signed.size() == SIGNATURES_MAX || signed.contains(text.sqlHash())) {
+    if (signed.contains(text.sqlHash())) {
       return;
     }
-    signature
-        .get()
-        .encode()
-        .ifPresent(encoded -> {
-          signed.add(text.sqlHash());
-          Batch cell = new BatchBuilder(List.of(Type.BYTEA), 1).add(1, encoded).build();
-          add(new Done(signatureKey(text), 0, cell, Optional.empty()), signatureKey(text));
-        });
+    WriteSignature bound = signature.get();
+    Optional<Bytes> encoded = signed.size() < SIGNATURES_MAX ? bound.encode() : Optional.empty();
+    if (encoded.isPresent()) {
+      signed.add(text.sqlHash());
+      addNote(signatureKey(text), encoded.get());
+    } else if (!lacksTypes && !bound.parameters().isEmpty()) {
+      lacksTypes = true;
+      addNote(LACKS_TYPES, new Bytes(new byte[0]));
+    }
+  }
+
+  private void addNote(Bytes key, Bytes content) {
+    Batch cell = new BatchBuilder(List.of(Type.BYTEA), 1).add(1, content).build();
+    add(new Done(key, 0, cell, Optional.empty()), key);
   }
 
   private static Bytes signatureKey(FirstBinding.Text text) {
@@ -159,6 +169,10 @@ final class Transcript {
       return find(all.fork(), key -> statementOf(key).equals(wanted))
           .map(entry -> (Bytes) ((Done) entry).returned().column(0).cell(0))
           .map(WriteSignature::decode);
+    }
+
+    boolean lacksTypes() {
+      return has(LACKS_TYPES);
     }
 
     boolean has(Bytes statement) {
