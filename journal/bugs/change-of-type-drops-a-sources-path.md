@@ -12,7 +12,4 @@
 
 **Cost.** None.
 
-## What is left
-
-An independent tester (a model) found that an unrelated column takes the path too. A renamed one [no longer does](source-misses-a-name-that-changed-hands.md). One that is added still does, even if a record has both fields: `new_column_takes_a_dropped_columns_path`.
-A stall there needs a note of which paths were handed on, or no `ALTER SOURCE` could keep such a path. That was not built.
+It caused two bugs: an unrelated column took the path too, if it was [renamed](source-misses-a-name-that-changed-hands.md) or [added](added-column-takes-a-dropped-path.md).

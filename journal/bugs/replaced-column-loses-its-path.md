@@ -4,10 +4,10 @@
 
 **How it showed.** With `paths = 'a: x.y'`, a column of the same type took the place of `a`. Later records saved NULL in it.
 
-**Cause.** By reading, `Renaming.isDisplaced` withholds the path, and leaves the stall to `RenamedFields.check`. That looks only at a record's top fields.
+**Cause.** A column of the same type may be unrelated, so it did not get the path. But only a field with the dropped column's name stalled the source, and not that one's path.
 
-**Fix.** Open. None was tried.
+**Fix.** A source notes a column's paths at its drop. A column that has its name and not its path stalls the source at a record with that path's first field. The error offers the path, and says that the unit is gone too.
 
-**Test.** `replaced_column_loses_its_path`, which is expected to fail.
+**Test.** `MigratedSourceTest.aColumnThatReplacesOneWithAPathStallsTheSourceAtThatPath`.
 
-**Cost.** None yet.
+**Cost.** One more stored option. An unrelated column that is renamed to such a name also needs one `ALTER SOURCE`.

@@ -13,6 +13,4 @@ A record with only `a`, after `DROP a` and `RENAME b TO a`, stalls it too, and t
 
 **Cost.** A path for only the column that took the name no longer ends the stall.
 
-## What is left
-
-An added column of another type may have had its own field. The statements and the record are then those of the manual's change of type, which must go on with no stall: `added_column_takes_a_dropped_field`.
+That exception was [too wide](added-column-takes-a-dropped-field.md).

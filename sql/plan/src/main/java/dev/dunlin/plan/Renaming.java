@@ -121,8 +121,7 @@ public final class Renaming {
         entries.add(
             successorOf(column, connector)
                 .filter(name -> !named.contains(name))
-                .filter(name ->
-                    !displaces(newColumns.indexOf(name), newColumns.indexOf(column), connector))
+                .filter(name -> !displaces(name, newColumns.indexOf(column), connector))
                 .map(name -> name + entry.substring(end))
                 .orElse(entry));
       }
@@ -140,13 +139,14 @@ public final class Renaming {
         && FormerNames.of(source).reversed().stream()
             .filter(former -> former.name().equals(name))
             .limit(1)
-            .anyMatch(former -> displaces(newColumns.indexOf(name), former.column(), source));
+            .anyMatch(former -> displaces(name, former.column(), source));
   }
 
-  private boolean displaces(int column, int dropped, Connector source) {
+  private boolean displaces(String name, int dropped, Connector source) {
+    int column = newColumns.indexOf(name);
     return column < before.fields().size()
         && before instanceof Relation.Table table
-        && FormerNames.displaces(source, table, column, dropped);
+        && FormerNames.displaces(source, table, column, name, dropped);
   }
 
   /** The column that has already taken a name which a dropped one once had. */

@@ -181,8 +181,46 @@ class MigratedSourceTest {
     feed.send(1, "{'id':1,'pay':{'cents':5},'fee':6}");
     feed.send(2, "{'id':2,'pay':null,'fee':7}");
     feed.send(3, "{'id':3,'fee':8}");
+    var _ = feed.awaitStallAt(0, "(paths = 'fee: fee')");
+    rig.sql("ALTER SOURCE plain_heir SET (start_offsets = '0:1')");
     rig.sql(feed.awaitStallAt(1, "was renamed"));
+    feed.send(1, "{'id':1,'pay':{'cents':5},'fee':6}");
     assertThat(feed.rows()).containsExactly("1|5", "2|7", "3|8");
+  }
+
+  @Test
+  void aColumnThatReplacesOneWithAPathStallsTheSourceAtThatPath(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "same_type", 1, FEES, ", paths = 'fee: pay.cents'");
+    for (String step : List.of("ADD b INT", "DROP fee", "RENAME b TO fee")) {
+      rig.sql("ALTER TABLE same_type " + step);
+    }
+    feed.send(1, "{'id':1,'pay':{'cents':5}}");
+    String error = feed.awaitErrorAt(0, "was renamed");
+    rig.sql(error.substring(error.indexOf("ALTER SOURCE"), error.indexOf("')") + 2));
+    assertThat(feed.rows()).containsExactly("1|5");
+  }
+
+  @Test
+  void anAddedColumnThatMayHaveHadAFieldIsNoChangeOfType(Rig rig) throws Exception {
+    rig.createTopic("own_field", 1);
+    rig.sql("CREATE TABLE own_field (id INT PRIMARY KEY, a INT, c INT, e INT)");
+    rig.sql("ALTER TABLE own_field ADD b BIGINT");
+    rig.createSource("own_field", "");
+    Feed feed = new Feed(rig, "own_field");
+    rig.sql("ALTER TABLE own_field ADD d BIGINT, ADD f BIGINT");
+    feed.send(1, "{'id':1,'d':4}");
+    rig.awaitRead("own_field");
+    rig.sql("ALTER TABLE own_field DROP a, DROP c, DROP e");
+    for (String step : List.of("b TO a", "d TO c", "f TO e")) {
+      rig.sql("ALTER TABLE own_field RENAME " + step);
+    }
+    feed.send(2, "{'id':2,'e':5}");
+    feed.send(3, "{'id':3,'a':1}");
+    feed.send(4, "{'id':4,'c':3,'e':5}");
+    rig.sql(feed.awaitStallAt(2, "was renamed"));
+    rig.sql(feed.awaitStallAt(3, "was renamed"));
+    assertThat(feed.rows())
+        .containsExactly("1|null|4|null", "2|null|null|5", "3|null|null|null", "4|null|null|5");
   }
 
   @ParameterizedTest
@@ -219,6 +257,7 @@ class MigratedSourceTest {
     feed.send(1, "{'id':1,'a':1}");
     feed.send(2, "{'id':2,'a':1,'b':2,'m':{'x':3}}");
     rig.sql(feed.awaitStallAt(0, "was renamed"));
+    rig.sql(feed.awaitStallAt(1, "c: m.x"));
     assertThat(feed.rows()).containsExactly("1|null|0", "2|2|0");
   }
 

@@ -8,6 +8,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Destination;
+import dev.dunlin.plan.connect.FedColumns;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.JsonCells;
 import dev.dunlin.serve.registry.RegistryException;
@@ -159,6 +160,11 @@ public final class Preflight {
             && catalog.connectors().find(connector.name()).isEmpty()) {
           learned.put(Option.NEEDS_CHECKS, "true");
           checkOrigin(connector.with(learned), topic);
+        }
+        if (before.isEmpty()
+            && catalog.find(connector.relation()).orElse(null) instanceof Relation.Table table) {
+          // Nothing says why these columns were added.
+          learned.putAll(FedColumns.with(connector, table, FedColumns.unnoted(connector, table)));
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
         learned.put(Option.START_OFFSETS, Offsets.text(starts));

@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -40,14 +42,16 @@ final class RenamedFields {
   /** The former names that another column has now, of the columns that have no path. */
   private final List<FormerNames.Entry> reused = new ArrayList<>();
 
-  /** The columns whose paths may be a dropped one's, and hide the fields with their own names. */
+  /**
+   * The columns that have taken a dropped one's paths, which hide the fields with their own names.
+   */
   private final Set<Integer> heirs = new HashSet<>();
 
   /**
-   * The columns that {@linkplain FormerNames#displaces displace} a dropped one, and may get its
-   * values.
+   * The columns that {@linkplain FormerNames#displaces displace} a dropped one, and may or may not
+   * be meant to get its values. Each has that one's paths with it.
    */
-  private final List<Integer> unsettledDisplacers;
+  private final Map<Integer, List<String>> unsettledDisplacers = new TreeMap<>();
 
   private final boolean isDebezium;
   private final List<FieldPaths.Path> paths;
@@ -61,7 +65,7 @@ final class RenamedFields {
     formerNames = FormerNames.of(source);
     paths.forEach(path -> hasPath.set(path.column()));
     List<String> ignoredFields = List.copyOf(ignored);
-    BitSet displacers = new BitSet();
+    Set<String> droppedPaths = new HashSet<>();
     FieldNames names = new FieldNames(table.fields());
     for (FormerNames.Entry entry : formerNames) {
       int taker = names.columnOf(entry.name());
@@ -71,9 +75,14 @@ final class RenamedFields {
       }
       if (table.fields().get(entry.column()).isDropped()) {
         dropped.add(FieldNames.fold(entry.name()));
+        List<String> itsPaths = FormerNames.droppedPaths(source, entry.column());
+        droppedPaths.addAll(itsPaths);
         if (isTaken) {
           // Only the last column that had the name counts.
-          displacers.set(taker, FormerNames.displaces(source, table, taker, entry.column()));
+          unsettledDisplacers.remove(taker);
+          if (FormerNames.displaces(source, table, taker, nameOf(taker), entry.column())) {
+            unsettledDisplacers.put(taker, itsPaths);
+          }
         }
         continue;
       }
@@ -84,15 +93,17 @@ final class RenamedFields {
         reused.add(entry);
       }
     }
-    hasPath.stream()
-        .filter(c -> !displacers.get(c))
+    paths.stream()
+        .filter(path -> droppedPaths.contains(String.join(".", path.steps())))
+        .map(FieldPaths.Path::column)
+        .filter(c -> !unsettledDisplacers.containsKey(c))
         .filter(c -> find(nameOf(c), ignoredFields).isEmpty())
         .filter(c ->
             isOfDroppedColumn(nameOf(c))
                 || formerNames.stream()
                     .anyMatch(entry -> entry.column() == c && isOfDroppedColumn(entry.name())))
         .forEach(heirs::add);
-    unsettledDisplacers = displacers.stream().filter(c -> !isSettled(c)).boxed().toList();
+    unsettledDisplacers.keySet().removeIf(this::isSettled);
   }
 
   /** Whether the user has said which field a column takes. Debezium's events have no paths. */
@@ -133,16 +144,21 @@ final class RenamedFields {
             remedy(field.get(), entry.column(), row));
       }
     }
-    for (int column : unsettledDisplacers) {
-      if (row.has(column)) {
-        throw isDebezium ? stallOfEvents(nameOf(column)) : stallAtDisplacer(column, row);
+    for (var displacer : unsettledDisplacers.entrySet()) {
+      int column = displacer.getKey();
+      if (row.has(column) || displacer.getValue().stream().anyMatch(path -> begins(path, row))) {
+        throw isDebezium
+            ? stallOfEvents(nameOf(column))
+            : stallAtDisplacer(column, displacer.getValue(), row);
       }
     }
     for (int heir : heirs) {
-      if (row.given(heir).isEmpty()) {
-        checkHeir(heir, row);
-      }
+      checkHeir(heir, row);
     }
+  }
+
+  private static boolean begins(String path, JsonRow row) {
+    return row.fieldNames().contains(path.split("\\.", 2)[0]);
   }
 
   private void checkHeir(int heir, JsonRow row) {
@@ -156,8 +172,10 @@ final class RenamedFields {
     if (hidden.isPresent()) {
       throw stall(
           hidden.get(),
-          "its column has a path, which may be that of a dropped column",
-          "read it too with " + withPaths(Stream.of(nameOf(heir) + ": " + hidden.get())));
+          "its column has the path of a dropped column",
+          row.given(heir).isEmpty()
+              ? "read it too with " + withPaths(Stream.of(nameOf(heir) + ": " + hidden.get()))
+              : "read it instead with " + withOnlyPath(nameOf(heir), hidden.get()));
     }
   }
 
@@ -185,15 +203,22 @@ final class RenamedFields {
                     withPaths(oldNames.map(entry -> pathFor(entry, row)))));
   }
 
-  private SqlException stallAtDisplacer(int column, JsonRow row) {
+  private SqlException stallAtDisplacer(int column, List<String> droppedPaths, JsonRow row) {
+    String asDropped =
+        droppedPaths.isEmpty()
+            ? ""
+            : " To fill it as that one was filled, go on with %s."
+                .formatted(
+                    withPaths(droppedPaths.stream().map(path -> nameOf(column) + ": " + path)));
     Stream<FormerNames.Entry> oldNames =
         formerNames.stream()
             .filter(entry -> entry.column() == column && !entry.name().equals(nameOf(column)));
     return new SqlException(SqlState.UNDEFINED_COLUMN, MESSAGE)
         .withDetail(
-            "The column \"%s\" has the name of one that was dropped. If the records use the new name, go on with %s. If they use the old one, go on with %s"
+            "The column \"%s\" has the name of one that was dropped, but not its path or its unit in the option timestamps.%s If the records use the new name, go on with %s. If they use the old one, go on with %s"
                 .formatted(
                     nameOf(column),
+                    asDropped,
                     withPaths(
                         Stream.of(pathFor(new FormerNames.Entry(column, nameOf(column)), row))),
                     withPaths(oldNames.map(entry -> pathFor(entry, row)))));
@@ -224,6 +249,13 @@ final class RenamedFields {
     return settingPaths(Stream.concat(source.list(Option.PATHS).stream(), more));
   }
 
+  private String withOnlyPath(String column, String field) {
+    Stream<String> others =
+        source.list(Option.PATHS).stream()
+            .filter(entry -> !entry.split(":", 2)[0].strip().equals(column));
+    return settingPaths(Stream.concat(others, Stream.of(column + ": " + field)));
+  }
+
   private String settingPaths(Stream<String> all) {
     return Offsets.alterStatement(source, Option.PATHS, String.join(",", all.distinct().toList()));
   }
@@ -248,12 +280,8 @@ final class RenamedFields {
               Names.quoteIfNeeded(column),
               Names.quoteIfNeeded(field));
     }
-    if (row.has(place) || unsettledDisplacers.contains(place)) {
-      Stream<String> others =
-          source.list(Option.PATHS).stream()
-              .filter(entry -> !entry.split(":", 2)[0].strip().equals(column));
-      return "read it with "
-          + settingPaths(Stream.concat(others, Stream.of(column + ": " + field)));
+    if (row.has(place) || unsettledDisplacers.containsKey(place)) {
+      return "read it with " + withOnlyPath(column, field);
     }
     return "read both names with "
         + withPaths(Stream.of(column + ": " + column, column + ": " + field));

@@ -9,6 +9,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
+import dev.dunlin.plan.connect.FedColumns;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.json.ExactValues;
 import dev.dunlin.serve.json.JsonRow;
@@ -16,11 +17,13 @@ import dev.dunlin.serve.session.RowDefaults;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,11 @@ final class RowMaker {
   /** A source of format 7 or earlier lacks that option, and its producers may send nanoseconds. */
   private final boolean checksOnlyDeclaredScales;
 
+  /** The columns to watch for {@link FedColumns}, and those of them that records have filled. */
+  private final int[] unfed;
+
+  private final BitSet fed = new BitSet();
+
   private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
   private Instant renewedAt = Instant.EPOCH;
@@ -57,6 +65,11 @@ final class RowMaker {
     eventColumn = table.options().retention().map(TableOptions.Retention::column).orElse(-1);
     eventTime = LocalEventTime.of(table).orElse(null);
     unknownFields = new UnknownFields(source, table);
+    // Once a column is in Debezium's events, all have it, and so show whether it has a field.
+    unfed =
+        source.format().equals("debezium")
+            ? new int[0]
+            : FedColumns.unnoted(source, table).toArray();
     rounds = source.option(Option.EXTRA_DECIMALS).equals(Optional.of("round"));
     checksOnlyDeclaredScales = source.option(Option.EXTRA_DECIMALS).isEmpty();
     timestampColumn = ConnectorTables.timestampColumn(source, table);
@@ -84,6 +97,11 @@ final class RowMaker {
   /** A column in which a value was rounded, though no option asks for that. */
   Optional<String> roundedColumn() {
     return roundedColumn;
+  }
+
+  /** The added columns that records have filled for the first time. */
+  IntStream newlyFedColumns() {
+    return fed.stream();
   }
 
   boolean isStamped(int column) {
@@ -120,6 +138,11 @@ final class RowMaker {
           SqlState.UNDEFINED_COLUMN, "the record has no column of \"%s\"".formatted(table.name()));
     }
     unknownFields.check(given);
+    for (int c : unfed) {
+      if (given.has(c)) {
+        fed.set(c);
+      }
+    }
     @Nullable Object[] cells = new Object[defaults.size()];
     for (int c = 0; c < cells.length; c++) {
       if (unsent.isEmpty() || !unsent.contains(c)) {

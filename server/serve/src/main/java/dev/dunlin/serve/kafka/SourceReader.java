@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.FedColumns;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.kafka.Gathering.Stop;
 import dev.dunlin.serve.kafka.Gathering.Taken;
@@ -204,7 +205,9 @@ final class SourceReader {
   }
 
   private FamilyWrites.Outcome save(SourceBatch batch, Gathering gathering) {
-    if (joinsAnotherFamily() || logAny(UnaskedRounding.optionsFor(source, decoder.rows))) {
+    if (joinsAnotherFamily()
+        || logAny(UnaskedRounding.optionsFor(source, decoder.rows))
+        || logAny(FedColumns.with(source, writes.table(), decoder.rows.newlyFedColumns()))) {
       return FamilyWrites.Outcome.ALTERED;
     }
     movedKeys.checkDeletes(batch);

@@ -107,6 +107,10 @@ public enum Option {
   TABLES(Use.LEARNED),
   REWINDS(Use.LEARNED),
   FORMER_NAMES(Use.LEARNED),
+  /** See {@link FormerNames#droppedPaths}. */
+  DROPPED_PATHS(Use.LEARNED),
+  /** See {@link FedColumns}. */
+  FED_COLUMNS(Use.LEARNED),
   /** See {@link FormerNames#accepted}. */
   ACCEPTED_NAMES(Use.LEARNED),
   /** A source with no {@link #EXTRA_DECIMALS} has rounded a value of this column. */
