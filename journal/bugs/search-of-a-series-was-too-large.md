@@ -13,5 +13,18 @@ Numbering on each shard was considered and not tried: the order would depend on 
 
 **Cost.** A sort of one hash for each row. Each keyless row still has a digest and a hash that it lacked in 5074c773.
 
-**Still open.** The script's 600,000 rows still get `54000`, while 560,000 are searched. Each row's digest adds 8 bytes to what the shards send, and that passes their allowance.
-A wrong guess was that the gateway's copy of the shards' rows was to blame. They are now numbered where they lie, which saves memory but did not mend the script. Running the series and its filter on the shards is untried.
+## The digests were still too much
+
+The script's 600,000 rows still got `54000`, while 560,000 were searched. Each row's digest adds 8 bytes to what the shards send, and that passed their allowance. They also send each unread column of a fixed size.
+A wrong guess was that the gateway's copy of the shards' rows was to blame. They are now numbered where they lie, which saves memory but did not mend the script.
+
+**Fix.** With no `ORDER BY` or `LIMIT`, those columns only sort a small result. If such a `SELECT` gets `54000`, it runs once more without them (`Query.asItComes`), and gives its rows as they come. The gateway then numbers equal rows by the columns that it has, so series still stay together.
+
+**Test.** `UnaskedOrderTest.aSeriesThatIsTakenAsItComesIsInOrderAndNeedsNoDigests`. The control of `filter_on_a_series_is_too_large` is the script that first showed the bug.
+
+**Cost.** A query that is too large either way runs twice before it fails.
+
+## What is left
+
+With `ORDER BY` or `LIMIT`, and in a write, those columns decide which rows come first, so they cannot go. That is `filter_on_a_series_is_too_large`.
+Running the series and its filter on the shards is untried. It would send more wherever the filter keeps many elements.

@@ -1,5 +1,6 @@
 package dev.dunlin.operators;
 
+import dev.dunlin.plan.CopyNumbers;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -68,7 +69,10 @@ public final class SplitQuery {
       order.addFirst(ErrorExprs.first(ErrorExprs.any(terms)));
     }
     Rel rows = FilterPushdown.apply(new Rel.Project(query.rows(), columns));
-    split = new Fragments(ColumnPruning.apply(rows), order, rowsWanted());
+    Rel pruned = ColumnPruning.apply(rows);
+    split =
+        new Fragments(
+            query.isAsItComes() ? CopyNumbers.beforeEachSeries(pruned) : pruned, order, rowsWanted());
   }
 
   public static SplitQuery of(Query query) {
@@ -187,7 +191,7 @@ public final class SplitQuery {
    * A result that is too large to be tidied lets go of the columns that are only there for that.
    */
   private Batch collect(OneOff run, Rel rest, Charges charges) {
-    if (!order.isEmpty() && rowsWanted() < Integer.MAX_VALUE && isSeries(rest)) {
+    if (!order.isEmpty() && rowsWanted() < Integer.MAX_VALUE && Rels.isSeries(rest)) {
       return contenders(run, rest, charges);
     }
     if (!anyOrderWillDo() || rest.types().size() == query.fields().size() || mayRetract(rest)) {
@@ -207,14 +211,6 @@ public final class SplitQuery {
           charges.holdRows(rows.size(), held.getLast().width());
         });
     return Batches.net(held);
-  }
-
-  private static boolean isSeries(Rel rel) {
-    return switch (rel) {
-      case Rel.Repeat _ -> true;
-      case Rel.Filter _, Rel.Project _ -> isSeries(Rels.inputs(rel).getFirst());
-      default -> false;
-    };
   }
 
   /** A series takes no row back, so those that already come after the LIMIT can go. */
@@ -288,7 +284,7 @@ public final class SplitQuery {
   }
 
   private int[] inOrder(Batch rows) {
-    return (anyOrderWillDo() && rows.size() > TIDY_ROWS_MAX)
+    return (anyOrderWillDo() && (rows.size() > TIDY_ROWS_MAX || query.isAsItComes()))
             || (order.isEmpty() && Rels.isListed(split.rest()))
         ? IntStream.range(0, rows.size()).toArray()
         : new SortColumns(split.rest().types(), order.isEmpty() ? byHiddenColumns() : order)

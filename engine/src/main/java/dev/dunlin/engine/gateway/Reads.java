@@ -726,7 +726,8 @@ final class Reads {
             query.overlays(),
             query.keepsErrors(),
             query.hidesRows(),
-            query.takesPartialVersions()));
+            query.takesPartialVersions(),
+            query.isAsItComes()));
   }
 
   static Batch finish(SplitQuery split, List<Tagged> parts) {

@@ -60,12 +60,8 @@ final class TestDatabase {
                     leaf instanceof Expr.ReadVersion ? new Expr.Literal(Type.BIGINT, 1L) : leaf));
     SplitQuery split =
         SplitQuery.of(
-            new Query(
-                Faults.carry(plan, id -> catalog.find(id).orElseThrow(), query.hidesRows()),
-                query.fields(),
-                query.order(),
-                query.offset(),
-                query.limit()));
+            query.withRows(
+                Faults.carry(plan, id -> catalog.find(id).orElseThrow(), query.hidesRows())));
     return rows(
         split.finish(
             split.fragments().stream().map(part -> OneOff.run(part, this::scan)).toList()));

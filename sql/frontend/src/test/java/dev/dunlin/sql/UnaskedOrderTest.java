@@ -172,6 +172,25 @@ class UnaskedOrderTest {
     assertThat(peaks.getLast()).isLessThanOrEqualTo(peaks.getFirst() + 2 * Long.BYTES);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n FROM (SELECT t, tags FROM log) l, unnest(tags) n",
+        "SELECT unnest(tags) FROM (SELECT log.tags FROM log, log other WHERE log.id = 1) l",
+        "SELECT n FROM (SELECT t FROM log) l, unnest('{3,1,2}'::int[]) n",
+        "SELECT n FROM log, generate_series(1, 1), unnest(tags) n",
+        "SELECT unnest(tags) FROM log WHERE id = 1 UNION ALL SELECT unnest(tags) FROM log WHERE id = 2"
+      })
+  void aSeriesThatIsTakenAsItComesIsInOrderAndNeedsNoDigests(String text) {
+    TestDatabase database = new TestDatabase();
+    var _ = database.run("CREATE TABLE log (id INT PRIMARY KEY, t TEXT, tags INT[])");
+    var _ = database.run("INSERT INTO log VALUES (1, 'x', '{3,1,2}'), (2, 'y', '{3,1,2}')");
+    Query query = ((Statement.Select) database.catalog.bind(text)).query().asItComes().orElseThrow();
+    assertThat(database.read(query)).hasToString("[[3], [1], [2], [3], [1], [2]]");
+    assertThat(SplitQuery.of(query).fragments())
+        .allMatch(fragment -> fragment.types().stream().noneMatch(Type::heldAsLong));
+  }
+
   @Test
   void aPickTakesTheExtremeDocumentOfATieAndRefusesNoLargeOne() {
     TestDatabase database = new TestDatabase();

@@ -32,6 +32,21 @@ public final class CopyNumbers {
     return areIn(plan) ? withoutUnread(plan, all) : plan;
   }
 
+  /** A plan that numbers the rows of shards before each series, so equal ones take turns. */
+  public static Rel beforeEachSeries(Rel plan) {
+    Rel below = Rels.map(plan, CopyNumbers::beforeEachSeries, expr -> expr);
+    if (!(below instanceof Rel.Repeat(Rel rows, Expr count))
+        || Rels.isListed(rows)
+        || Rels.isSeries(rows)) {
+      return below;
+    }
+    List<Expr> columns = Ops.identity(rows.types());
+    List<Expr> hashed = columns.isEmpty() ? List.of(Ops.TRUE) : columns;
+    List<Expr> hash = List.of(new Expr.Call(Ops.KEY_HASH, hashed, Type.BIGINT));
+    Rel numbered = new Rel.Rank(rows, Rel.RankKind.ROW_NUMBER, hash, List.of(), Long.MAX_VALUE);
+    return new Rel.Repeat(new Rel.Project(numbered, columns), count);
+  }
+
   private static boolean areIn(Rel plan) {
     return (plan instanceof Rel.Rank rank && are(rank))
         || Rels.inputs(plan).stream().anyMatch(CopyNumbers::areIn);

@@ -130,6 +130,15 @@ public final class Rels {
     };
   }
 
+  /** Whether its last step, but for filters and projections, repeats rows. */
+  public static boolean isSeries(Rel rel) {
+    return switch (rel) {
+      case Rel.Repeat _ -> true;
+      case Rel.Filter _, Rel.Project _ -> isSeries(inputs(rel).getFirst());
+      default -> false;
+    };
+  }
+
   private static boolean hasNoOrder(Rel rel) {
     return switch (rel) {
       case Rel.Rank rank -> CopyNumbers.are(rank) && hasNoOrder(rank.input());

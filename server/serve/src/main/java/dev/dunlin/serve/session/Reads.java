@@ -78,6 +78,18 @@ record Reads(Session session) {
     }
     boolean latest = session.settings().get(Setting.READ_MODE).equals("latest");
     Query query = session.deferred().overlaid(asked);
+    try {
+      return select(asked, query, latest);
+    } catch (SqlException error) {
+      if (!error.state().equals(SqlState.LIMIT_EXCEEDED)) {
+        throw error;
+      }
+      // An order that nobody has asked for must not cost the answer.
+      return select(asked, query.asItComes().orElseThrow(() -> error), latest);
+    }
+  }
+
+  private Rows select(Query asked, Query query, boolean latest) throws IOException {
     ClientMemory.Share share = session.memory().open("this result");
     boolean isHeld = false;
     try {
