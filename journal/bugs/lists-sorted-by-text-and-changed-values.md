@@ -18,4 +18,12 @@ A [later fix](keeping-an-order-made-rows-too-large.md) took documents out of all
 
 A document of up to 10,000 characters now breaks such a tie. `UnaskedOrderTest.aPickTakesTheExtremeDocumentOfATieAndRefusesNoLargeOne` failed without that. It replaces a case that asserted the bug's plan.
 
-Longer ones are the known issue `large_documents_tie_by_their_texts`. An ordered set of the documents would be exact, but a one-off query would then hold all of them, and not only the best.
+Longer ones still went by their texts, as the known issue `large_documents_tie_by_their_texts`. Now every document breaks a tie by its `JsonSortKey`, which is about as long as it is and needs no tree. That key does not count towards the limit of a text.
+The same test now has documents of 900,000 characters, and `aPickBreaksATieOfDocumentsAsTheyAreSorted` compares the key with the order of `jsonb`. The script failed before, and passes now.
+
+A pick of a long document now holds about twice its text, and up to 3.3 times for a list of small numbers. That is by the encoding, and was not measured.
+
+| option | why not |
+|---|---|
+| An ordered set of the documents | A one-off query would hold all of them, and not only the best |
+| The `max` of a JSON array of the key and the document | Each row's comparison would read the whole of the best document so far |

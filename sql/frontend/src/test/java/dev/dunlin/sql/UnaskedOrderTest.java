@@ -205,6 +205,30 @@ class UnaskedOrderTest {
                 .run("SELECT max_by(" + large + ", n) -> -1 FROM generate_series(1, 3) n")
                 .rows())
         .containsExactly("[3]");
+    String tied = "(repeat('[', 199) || n || ', \"' || repeat('x', 900000) || '\"' || repeat(']', 199))";
+    String picks =
+        "SELECT substr(max_by(d, 1)::text, 200, 2), substr(min_by(d, 1)::text, 200, 2) FROM (SELECT ";
+    assertThat(database.run(picks + tied + "::jsonb AS d FROM unnest('{9,10,NULL}'::int[]) n) s").rows())
+        .containsExactly("[10, 9,]");
+  }
+
+  @Test
+  void aPickBreaksATieOfDocumentsAsTheyAreSorted() {
+    String documents =
+        """
+        null, true, false, [], {}, [[]], [0], [null], [1, 2], [2], [[1], 3], [[1, 0], 2], "", "9", ":",
+        "9:", ";", "8", "9a", "a", "é", "\\uffff", "\\ud83d\\ude00", "\\u0001", "\\u0002", "\\u0003", ["", "b"],
+        ["\\u0001", "a"], 0, 1, 1.05, 1.5, 9, 10, 100, 100.5, 0.01, 1e900, 1e-900, -1, -1.05, -1.5, -9, -10,
+        -100, -100.5, -0.01, -1e900, [1.0, 2.5], [10.0, 1], [10, 3], {"a": 2}, {"b": 1}, {"aa": 1}, {"a": 10},
+        {"a": 1, "b": 1}
+        """;
+    String query =
+        """
+        WITH d AS (SELECT value AS v FROM jsonb_array_elements('[%s]'))
+        SELECT a.v, b.v FROM d a, d b, unnest(ARRAY[a.v, b.v]) one WHERE a.v < b.v GROUP BY a.v, b.v
+        HAVING max_by(one, 1) <> b.v OR min_by(one, 1) <> a.v
+        """.formatted(documents);
+    assertThat(new TestDatabase().run(query).rows()).isEmpty();
   }
 
   private Query query(String text) {

@@ -1,5 +1,6 @@
 package dev.dunlin.expr.function;
 
+import dev.dunlin.expr.value.JsonSortKey;
 import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.INTERVAL;
 import static dev.dunlin.core.Type.NUMERIC;
@@ -62,6 +63,12 @@ public final class PlanFunctions {
 
   /** For a value, whether it is descending and whether NULLs are first: its {@link SortText}. */
   public static final String SORT_TEXT = "sort_text";
+
+  /**
+   * For a text, a JSONB and a text: the two texts around its {@link JsonSortKey}, or around nothing
+   * for NULL. It may be longer than a text that a query makes.
+   */
+  public static final String AROUND_SORT_KEY = "around_sort_key";
 
   /** For an array of texts and a length: the start of each. */
   public static final String CUT_ELEMENTS = "cut_elements";
@@ -137,6 +144,9 @@ public final class PlanFunctions {
                             row.isNull(0) ? null : row.cell(0),
                             row.whole(1) != 0,
                             row.whole(2) != 0)));
+    table
+        .define(AROUND_SORT_KEY, TEXT, Type.JSONB, TEXT)
+        .compilesTo(TEXT, call -> Boxed.takingNulls(call, row -> row.isNull(0) || row.isNull(2) ? null : row.text(0) + (row.isNull(1) ? "" : JsonSortKey.of(row.text(1))) + row.text(2)));
     Type texts = Type.arrayOf(TEXT);
     table
         .define(CUT_ELEMENTS, texts, Type.INTEGER)

@@ -28,7 +28,6 @@ import dev.dunlin.sql.syntax.Literals;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Binds the aggregates whose result depends on an order: lists, picks and percentiles. */
 final class OrderedAggregates {
@@ -49,9 +48,6 @@ final class OrderedAggregates {
       List.of("string_agg", "mode", "percentile_disc", "percentile_cont");
 
   private static final Expr KEY_END = text(String.valueOf(Reading.KEY_END));
-
-  /** The digits that sort a longer document could pass the limit of a text. */
-  private static final int TIED_DOCUMENT_LENGTH_MAX = 10_000;
 
   private final CallContext node;
   private final String name;
@@ -199,11 +195,7 @@ final class OrderedAggregates {
     Type array = Type.arrayOf(value.type());
     Expr key = arguments.getLast();
     boolean isMax = name.contains("max");
-    List<SortKey> order =
-        Stream.concat(Stream.of(key), tieOfPick(value).stream())
-            .map(term -> new SortKey(term, false, isMax))
-            .toList();
-    Expr keyed = Ops.onlyIf(Ops.isNotNull(key), keyed(order, apply(ArrayFunctions.ITEM, value)));
+    Expr keyed = Ops.onlyIf(Ops.isNotNull(key), contender(key, value, isMax));
     Expr best =
         symbols.apply(
             new AggregateCall(
@@ -216,13 +208,20 @@ final class OrderedAggregates {
     return apply(ArrayFunctions.ELEMENT, enclosed("{}", item, array), Literals.bigint(1));
   }
 
-  private static Optional<Expr> tieOfPick(Expr value) {
-    if (!value.type().equals(Type.JSONB)) {
-      return Optional.of(value).filter(OrderedAggregates::breaksTies);
+  /** In a tie, a NULL loses to any value. */
+  private Expr contender(Expr key, Expr value, boolean isMax) {
+    Expr item = apply(ArrayFunctions.ITEM, value);
+    SortKey first = new SortKey(key, false, isMax);
+    if (value.type().equals(Type.JSONB)) {
+      SortKey nullLoses = new SortKey(apply(Ops.IS_NULL, value), isMax, false);
+      return apply(
+          PlanFunctions.AROUND_SORT_KEY,
+          sorted(List.of(first, nullLoses), text("")),
+          value,
+          keyed(List.of(), item));
     }
-    Expr length = apply("length", Casts.explicit(value, Type.TEXT));
-    return Optional.of(
-        Ops.onlyIf(apply("<=", length, Literals.bigint(TIED_DOCUMENT_LENGTH_MAX)), value));
+    return keyed(
+        breaksTies(value) ? List.of(first, new SortKey(value, false, isMax)) : List.of(first), item);
   }
 
   private Expr mostFrequent(List<Expr> arguments) {
@@ -317,7 +316,12 @@ final class OrderedAggregates {
   }
 
   private Expr keyed(List<SortKey> order, Expr text) {
-    Expr keyed = apply("||", KEY_END, text);
+    return sorted(order, apply("||", KEY_END, text));
+  }
+
+  /** A text, after the digits that sort it. */
+  private Expr sorted(List<SortKey> order, Expr text) {
+    Expr keyed = text;
     for (SortKey key : order.reversed()) {
       if (!hasSortText(key.value())) {
         throw SqlException.notSupported(
