@@ -1,6 +1,5 @@
 package dev.dunlin.operators;
 
-import dev.dunlin.plan.CopyNumbers;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -16,6 +15,7 @@ import dev.dunlin.operators.order.SortColumns;
 import dev.dunlin.operators.rewrite.ColumnPruning;
 import dev.dunlin.operators.rewrite.ErrorExprs;
 import dev.dunlin.operators.rewrite.Fragments;
+import dev.dunlin.plan.CopyNumbers;
 import dev.dunlin.plan.FilterPushdown;
 import dev.dunlin.plan.Overlay;
 import dev.dunlin.plan.Query;
@@ -72,7 +72,9 @@ public final class SplitQuery {
     Rel pruned = ColumnPruning.apply(rows);
     split =
         new Fragments(
-            query.isAsItComes() ? CopyNumbers.beforeEachSeries(pruned) : pruned, order, rowsWanted());
+            query.isAsItComes() ? CopyNumbers.beforeEachSeries(pruned) : pruned,
+            order,
+            rowsWanted());
   }
 
   public static SplitQuery of(Query query) {

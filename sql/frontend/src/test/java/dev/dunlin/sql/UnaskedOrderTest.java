@@ -185,7 +185,8 @@ class UnaskedOrderTest {
     TestDatabase database = new TestDatabase();
     var _ = database.run("CREATE TABLE log (id INT PRIMARY KEY, t TEXT, tags INT[])");
     var _ = database.run("INSERT INTO log VALUES (1, 'x', '{3,1,2}'), (2, 'y', '{3,1,2}')");
-    Query query = ((Statement.Select) database.catalog.bind(text)).query().asItComes().orElseThrow();
+    Query query =
+        ((Statement.Select) database.catalog.bind(text)).query().asItComes().orElseThrow();
     assertThat(database.read(query)).hasToString("[[3], [1], [2], [3], [1], [2]]");
     assertThat(SplitQuery.of(query).fragments())
         .allMatch(fragment -> fragment.types().stream().noneMatch(Type::heldAsLong));
@@ -205,10 +206,14 @@ class UnaskedOrderTest {
                 .run("SELECT max_by(" + large + ", n) -> -1 FROM generate_series(1, 3) n")
                 .rows())
         .containsExactly("[3]");
-    String tied = "(repeat('[', 199) || n || ', \"' || repeat('x', 900000) || '\"' || repeat(']', 199))";
+    String tied =
+        "(repeat('[', 199) || n || ', \"' || repeat('x', 900000) || '\"' || repeat(']', 199))";
     String picks =
         "SELECT substr(max_by(d, 1)::text, 200, 2), substr(min_by(d, 1)::text, 200, 2) FROM (SELECT ";
-    assertThat(database.run(picks + tied + "::jsonb AS d FROM unnest('{9,10,NULL}'::int[]) n) s").rows())
+    assertThat(
+            database
+                .run(picks + tied + "::jsonb AS d FROM unnest('{9,10,NULL}'::int[]) n) s")
+                .rows())
         .containsExactly("[10, 9,]");
   }
 
@@ -227,7 +232,8 @@ class UnaskedOrderTest {
         WITH d AS (SELECT value AS v FROM jsonb_array_elements('[%s]'))
         SELECT a.v, b.v FROM d a, d b, unnest(ARRAY[a.v, b.v]) one WHERE a.v < b.v GROUP BY a.v, b.v
         HAVING max_by(one, 1) <> b.v OR min_by(one, 1) <> a.v
-        """.formatted(documents);
+        """
+            .formatted(documents);
     assertThat(new TestDatabase().run(query).rows()).isEmpty();
   }
 

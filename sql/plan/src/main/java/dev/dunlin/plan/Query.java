@@ -1,11 +1,11 @@
 package dev.dunlin.plan;
 
-import java.util.Optional;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A one-off SELECT. The result is the first {@code fields.size()} columns of {@code rows}; any more
@@ -46,7 +46,16 @@ public record Query(
   /** One whose plan is run as it stands, and whose answer may have errors in its cells. */
   public Query keepingErrors() {
     return new Query(
-        rows, fields, order, offset, limit, overlays, true, hidesRows, takesPartialVersions, isAsItComes);
+        rows,
+        fields,
+        order,
+        offset,
+        limit,
+        overlays,
+        true,
+        hidesRows,
+        takesPartialVersions,
+        isAsItComes);
   }
 
   public Query withRows(Rel others) {
@@ -59,7 +68,8 @@ public record Query(
         overlays,
         keepsErrors,
         hidesRows,
-        takesPartialVersions, isAsItComes);
+        takesPartialVersions,
+        isAsItComes);
   }
 
   /**
@@ -77,7 +87,16 @@ public record Query(
     Rel shown = CopyNumbers.withoutUnread(Rels.firstColumns(rows, fields.size()));
     return Optional.of(
         new Query(
-            shown, fields, order, offset, limit, overlays, keepsErrors, hidesRows, takesPartialVersions, true));
+            shown,
+            fields,
+            order,
+            offset,
+            limit,
+            overlays,
+            keepsErrors,
+            hidesRows,
+            takesPartialVersions,
+            true));
   }
 
   private static boolean hasSeries(Rel rel) {
@@ -86,11 +105,21 @@ public record Query(
 
   public Query hidingRows(boolean hides) {
     return new Query(
-        rows, fields, order, offset, limit, overlays, keepsErrors, hides, takesPartialVersions, isAsItComes);
+        rows,
+        fields,
+        order,
+        offset,
+        limit,
+        overlays,
+        keepsErrors,
+        hides,
+        takesPartialVersions,
+        isAsItComes);
   }
 
   public Query takingPartialVersions() {
-    return new Query(rows, fields, order, offset, limit, overlays, keepsErrors, hidesRows, true, isAsItComes);
+    return new Query(
+        rows, fields, order, offset, limit, overlays, keepsErrors, hidesRows, true, isAsItComes);
   }
 
   /** Whether it reads {@code _version} anywhere. */

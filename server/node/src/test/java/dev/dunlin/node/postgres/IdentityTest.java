@@ -199,22 +199,39 @@ class IdentityTest {
                   0,
                   "bounded",
                   "bounded:1",
-                  "{\"n\":1}\n{\"n\":0}\n{\"id\":1000,\"n\":1}\n{\"n\":3}\n{\"n\":2}"))
+                  "{\"n\":1}\n{\"n\":0}\n{\"id\":1000,\"n\":1}\n{\"n\":4}\n{\"n\":4}"))
           .isEqualTo(422);
-      assertThat(rows(db, "TABLE bounded ORDER BY 1")).containsExactly("1|1", "2|2");
+      assertThat(rows(db, "TABLE bounded ORDER BY 1")).containsExactly("1|1", "4|4");
+    }
+  }
+
+  @Test
+  void aPostedRowThatIsRefusedUsesUpItsNumber() throws Exception {
+    try (Connection db = CLUSTER.connect(0)) {
+      run(
+          db,
+          "CREATE TABLE gaps (id SERIAL PRIMARY KEY, step SERIAL, n INT, CHECK (id NOT IN (2, 3, 6)))");
+      String lines = "{\"n\":1}\n{\"n\":2,\"step\":0}\n{\"n\":\"bad\"}\n{\"n\":3}\n{\"n\":4}";
+      assertThat(post(0, "gaps", "gaps:1", lines)).isEqualTo(422);
+      assertThat(post(0, "gaps", "", lines)).isEqualTo(422);
+      // A repeat has the numbers of its first try.
+      assertThat(post(1, "gaps", "gaps:1", lines)).isEqualTo(422);
+      assertThat(rows(db, "TABLE gaps ORDER BY 1"))
+          .containsExactly("1|1|1", "4|3|4", "5|4|1", "7|5|3", "8|6|4");
     }
   }
 
   private static int post(int node, String table, String key, String lines) throws Exception {
     try (HttpClient http = HttpClient.newHttpClient()) {
       String url = "http://127.0.0.1:%d/v1/tables/%s/rows".formatted(CLUSTER.port(node), table);
-      HttpRequest post =
+      HttpRequest.Builder post =
           HttpRequest.newBuilder(URI.create(url))
               .header("Content-Type", "application/x-ndjson")
-              .header("Idempotency-Key", key)
-              .POST(HttpRequest.BodyPublishers.ofString(lines))
-              .build();
-      return http.send(post, HttpResponse.BodyHandlers.discarding()).statusCode();
+              .POST(HttpRequest.BodyPublishers.ofString(lines));
+      if (!key.isEmpty()) {
+        post.header("Idempotency-Key", key);
+      }
+      return http.send(post.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
     }
   }
 }

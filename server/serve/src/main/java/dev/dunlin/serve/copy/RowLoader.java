@@ -30,10 +30,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +46,7 @@ public final class RowLoader {
   /** With its stack trace. Its message counts on top. */
   private static final int REFUSAL_BYTES = 2048;
 
-  private static final int NUMBERED_STEP_ROWS = 64;
-
-  /** Those that were taken for the serial and identity columns. */
-  public interface Numbers {
-    Mutation fill(Mutation rows, Relation.Table table);
-
-    /** What is left once these rows have theirs. */
-    Numbers after(Mutation rows);
-  }
+  private static final int NUMBERED_STEP_ROWS = 4096;
 
   public record Refusal(long line, SqlException error) {}
 
@@ -247,37 +238,29 @@ public final class RowLoader {
   }
 
   /**
-   * Refuses the rows that fail a CHECK with the numbers that they would get. Each leaves its
-   * numbers to the next row. The others still have their stand-ins.
+   * Refuses the rows that fail a CHECK with the numbers that {@code numbering} gives them. The
+   * others still have their stand-ins.
    */
-  public Loaded checkNumbered(Loaded loaded, Numbers numbers, ClientMemory.Share memory) {
+  public Loaded checkNumbered(
+      Loaded loaded, UnaryOperator<Mutation> numbering, ClientMemory.Share memory) {
     Relation.Table checked = withChecks(true);
     if (checked.options().checks().isEmpty()) {
       return loaded;
     }
     long[] lines = loaded.lines().values();
     BitSet isBad = new BitSet();
-    Numbers next = numbers;
-    for (int from = 0; from < lines.length; ) {
-      Mutation step =
-          loaded
-              .mutation()
-              .withRows(
-                  loaded.rows().slice(from, Math.min(lines.length, from + NUMBERED_STEP_ROWS)));
-      Batch rows = next.fill(step, table).rows();
-      NavigableMap<Integer, SqlException> bad = new TreeMap<>();
+    Batch all = numbering.apply(loaded.mutation()).rows();
+    for (int from = 0; from < lines.length; from += NUMBERED_STEP_ROWS) {
+      int first = from;
+      Batch rows = all.slice(from, Math.min(lines.length, from + NUMBERED_STEP_ROWS));
       BadRows.find(
           checked,
           toJudge(rows, row -> rows.width() > width && rows.column(width).cell(row) != null),
           TableOptions.Retention.BEFORE_ALL_MICROS,
-          bad::put);
-      int goodCount = bad.isEmpty() ? rows.size() : bad.firstKey();
-      next = next.after(step.withRows(step.rows().slice(0, goodCount)));
-      from += goodCount;
-      if (!bad.isEmpty()) {
-        refuse(lines[from], bad.firstEntry().getValue(), memory);
-        isBad.set(from++);
-      }
+          (row, error) -> {
+            refuse(lines[first + row], error, memory);
+            isBad.set(first + row);
+          });
     }
     refusals.sort(Comparator.comparingLong(Refusal::line));
     return new Loaded(

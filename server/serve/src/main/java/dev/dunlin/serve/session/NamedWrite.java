@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -526,14 +527,14 @@ final class NamedWrite {
 
   /** The rows and refusals of the first try. A line that was bad then may be good by now. */
   RowLoader.Loaded asAtFirst(
-      RowLoader.Loaded loaded, Function<NewIdentities, RowLoader.Loaded> checkNumbered) {
+      RowLoader.Loaded loaded, Function<UnaryOperator<Mutation>, RowLoader.Loaded> checkNumbered) {
     Try first =
         registerWithNumbers(
             loaded.mutation(),
             taken -> {
-              RowLoader.Loaded good = checkNumbered.apply(taken);
+              RowLoader.Loaded good = checkNumbered.apply(rows -> taken.fill(rows, table));
               return new Try(request, hash(good.mutation(), List.of()), shortened(good.refusals()))
-                  .with(taken);
+                  .with(taken.leavingGaps(loaded, good));
             });
     Set<Long> refused =
         first.refusals().stream().map(RowLoader.Refusal::line).collect(Collectors.toSet());

@@ -3,6 +3,7 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -23,15 +24,18 @@ import dev.dunlin.serve.copy.RowLoader;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The numbers that one write has taken for its serial and identity columns. A statement is bound
  * with a stand-in, which is replaced just before the rows are sent. A named write logs this with
  * its name, since a retry must bring the same keys to the same shards.
  */
-record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
+record NewIdentities(List<Run> runs, Set<Gap> gaps) {
   static final NewIdentities NONE = new NewIdentities(List.of());
 
   /** It is never stored. */
@@ -41,6 +45,13 @@ record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
     private Mutation.Insert.Numbers limit(long count) {
       return new Mutation.Insert.Numbers(column, first, first + (count - 1) * increment, increment);
     }
+  }
+
+  /** A number of a run that no row gets. */
+  record Gap(int column, long number) {}
+
+  private NewIdentities(List<Run> runs) {
+    this(runs, Set.of());
   }
 
   /** Blocks. The numbers are used up, whatever becomes of the write. */
@@ -63,8 +74,7 @@ record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
   }
 
   /** Under a revision column, an INSERT also tells the shards which of its keys must be new. */
-  @Override
-  public Mutation fill(Mutation mutation, Relation.Table table) {
+  Mutation fill(Mutation mutation, Relation.Table table) {
     Mutation filled = replaceStandIns(mutation);
     if (runs.isEmpty()
         || table.options().revision().isEmpty()
@@ -81,16 +91,22 @@ record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
             .toList());
   }
 
-  @Override
-  public NewIdentities after(Mutation rows) {
-    return new NewIdentities(
-        runs.stream()
-            .map(run ->
-                new Run(
-                    run.column(),
-                    run.first() + standInCount(rows, run.column()) * run.increment(),
-                    run.increment()))
-            .toList());
+  /** The numbers for the good rows of a load. A row that was refused for its own leaves a gap. */
+  NewIdentities leavingGaps(RowLoader.Loaded all, RowLoader.Loaded good) {
+    Set<Gap> left = new LinkedHashSet<>();
+    for (Run run : runs) {
+      long[] cells = ((LongColumn) all.rows().column(run.column())).values();
+      long next = run.first();
+      for (int row = 0; row < cells.length && good.lines().size() < cells.length; row++) {
+        if (cells[row] == STAND_IN) {
+          if (Arrays.binarySearch(good.lines().values(), all.lines().values()[row]) < 0) {
+            left.add(new Gap(run.column(), next));
+          }
+          next += run.increment();
+        }
+      }
+    }
+    return new NewIdentities(runs, left);
   }
 
   private static long standInCount(Mutation mutation, int column) {
@@ -110,6 +126,9 @@ record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
       long next = run.first();
       for (int row = 0; row < cells.length; row++) {
         if (cells[row] == STAND_IN) {
+          while (!gaps.isEmpty() && gaps.contains(new Gap(run.column(), next))) {
+            next += run.increment();
+          }
           cells[row] = next;
           next += run.increment();
         }
@@ -119,15 +138,22 @@ record NewIdentities(List<Run> runs) implements RowLoader.Numbers {
     return mutation.withRows(mutation.rows().withColumns(columns));
   }
 
+  /** A gap is written as a run with no increment. */
   void write(WireWriter out) {
     out.writeList(
-        runs,
+        Lists.concat(
+            runs, gaps.stream().map(gap -> new Run(gap.column(), gap.number(), 0)).toList()),
         (run, to) -> to.writeInt(run.column()).writeLong(run.first()).writeLong(run.increment()));
   }
 
   static NewIdentities read(WireReader in) {
+    List<Run> all = in.readList(from -> new Run(from.readInt(), from.readLong(), from.readLong()));
     return new NewIdentities(
-        in.readList(from -> new Run(from.readInt(), from.readLong(), from.readLong())));
+        all.stream().filter(run -> run.increment() != 0).toList(),
+        all.stream()
+            .filter(run -> run.increment() == 0)
+            .map(run -> new Gap(run.column(), run.first()))
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
   private static List<Integer> columnsOf(Mutation mutation, Relation.Table table) {

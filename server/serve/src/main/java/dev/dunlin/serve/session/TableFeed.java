@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
@@ -72,16 +73,15 @@ public final class TableFeed {
       return new NamedWrite(writes, given.get(), request, table)
           .pastConflicts(write -> {
             RowLoader.Loaded first =
-                write.asAtFirst(loaded, taken -> loader.checkNumbered(loaded, taken, memory));
+                write.asAtFirst(loaded, fill -> loader.checkNumbered(loaded, fill, memory));
             return save(writes, Optional.of(write.nameOfRest(first.refusals())), first);
           });
     }
     NewIdentities taken = NewIdentities.take(loaded.mutation(), table, session);
-    RowLoader.Loaded good = loader.checkNumbered(loaded, taken, memory);
+    RowLoader.Loaded good = loader.checkNumbered(loaded, all -> taken.fill(all, table), memory);
+    Mutation numbered = taken.leavingGaps(loaded, good).fill(good.mutation(), table);
     return save(
-        writes,
-        Optional.empty(),
-        new RowLoader.Loaded(taken.fill(good.mutation(), table), good.lines(), good.refusals()));
+        writes, Optional.empty(), new RowLoader.Loaded(numbered, good.lines(), good.refusals()));
   }
 
   private Outcome save(Writes writes, Optional<WriteId> name, RowLoader.Loaded numbered) {

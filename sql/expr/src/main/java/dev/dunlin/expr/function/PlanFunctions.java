@@ -1,6 +1,5 @@
 package dev.dunlin.expr.function;
 
-import dev.dunlin.expr.value.JsonSortKey;
 import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.INTERVAL;
 import static dev.dunlin.core.Type.NUMERIC;
@@ -19,6 +18,7 @@ import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Decimals;
 import dev.dunlin.expr.value.Floats;
+import dev.dunlin.expr.value.JsonSortKey;
 import dev.dunlin.expr.value.Series;
 import dev.dunlin.expr.value.SortText;
 import dev.dunlin.expr.value.Texts;
@@ -146,7 +146,17 @@ public final class PlanFunctions {
                             row.whole(2) != 0)));
     table
         .define(AROUND_SORT_KEY, TEXT, Type.JSONB, TEXT)
-        .compilesTo(TEXT, call -> Boxed.takingNulls(call, row -> row.isNull(0) || row.isNull(2) ? null : row.text(0) + (row.isNull(1) ? "" : JsonSortKey.of(row.text(1))) + row.text(2)));
+        .compilesTo(
+            TEXT,
+            call ->
+                Boxed.takingNulls(
+                    call,
+                    row ->
+                        row.isNull(0) || row.isNull(2)
+                            ? null
+                            : row.text(0)
+                                + (row.isNull(1) ? "" : JsonSortKey.of(row.text(1)))
+                                + row.text(2)));
     Type texts = Type.arrayOf(TEXT);
     table
         .define(CUT_ELEMENTS, texts, Type.INTEGER)

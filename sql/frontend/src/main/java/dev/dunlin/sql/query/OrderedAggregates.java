@@ -221,7 +221,8 @@ final class OrderedAggregates {
           keyed(List.of(), item));
     }
     return keyed(
-        breaksTies(value) ? List.of(first, new SortKey(value, false, isMax)) : List.of(first), item);
+        breaksTies(value) ? List.of(first, new SortKey(value, false, isMax)) : List.of(first),
+        item);
   }
 
   private Expr mostFrequent(List<Expr> arguments) {
