@@ -161,20 +161,50 @@ class OvertakenStatementsTest {
 
   @Test
   void soIsAViewThatSuchAColumnOvertakes() throws Exception {
-    AtomicBoolean isAdded = new AtomicBoolean();
-    Database database =
-        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
-          @Override
-          public CompletableFuture<Defined> define(
-              Definition definition, long author, Tenure sentIn) {
-            runOnce("ALTER TABLE t ADD least_n INT", isAdded);
-            return super.define(definition, author, sentIn);
-          }
-        };
     run(db, QUOTED);
-    try (Connection author = connectTo(database)) {
+    try (Connection author = connectTo(changingAtADefinition("ALTER TABLE t ADD least_n INT"))) {
       assertThat(outcome(author, OVER_QUOTED)).containsExactly("0A000");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE FUNCTION pick(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT 7' | id",
+        "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 0 AS k FROM t | id",
+        "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 1 AS k FROM t | 0"
+      })
+  void aViewOverAQuotedBodyEqualsItsQueryWhicheverOvertakesAReplace(String race) throws Exception {
+    String replace = race.split(" \\| ")[0];
+    String query = "SELECT pick(%s) FROM t".formatted(race.split(" \\| ")[1]);
+    List<String> rivals = List.of(replace, "CREATE MATERIALIZED VIEW v AS " + query);
+    for (List<String> order : List.of(rivals, rivals.reversed())) {
+      for (boolean isTransaction : List.of(false, true)) {
+        run(
+            db,
+            """
+            CREATE MATERIALIZED VIEW base AS SELECT id, n FROM t;
+            CREATE FUNCTION pick(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT n FROM base WHERE id = 1 AND k > 0'
+            """);
+        String overtaken = (isTransaction ? "BEGIN; %s; COMMIT" : "%s").formatted(order.getFirst());
+        try (Connection author = connectTo(changingAtADefinition(order.getLast()))) {
+          var _ = outcome(author, overtaken);
+        }
+        assertThat(outcome(db, "TABLE v")).as(overtaken).isIn(rows(db, query), List.of("42P01"));
+        run(db, "DROP FUNCTION pick CASCADE; DROP MATERIALIZED VIEW base");
+      }
+    }
+  }
+
+  private Database changingAtADefinition(String change) {
+    AtomicBoolean isChanged = new AtomicBoolean();
+    return new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+      @Override
+      public CompletableFuture<Defined> define(Definition definition, long author, Tenure sentIn) {
+        runOnce(change, isChanged);
+        return super.define(definition, author, sentIn);
+      }
+    };
   }
 
   @Test
