@@ -15,7 +15,8 @@ A statement that builds such a view meanwhile starts the time anew, after all ru
 | Start anew and rebuild with no statement | Argued. Most nodes starting in 1970 would take the time there |
 | Keep the time from leaping | Argued. A start with fast clocks looks like one after a long stop |
 
-**What is left.** A time that is ahead by up to a day stands still until the true time has caught up, as the manual has always said and that test requires.
+**What is left.** A time that is ahead by up to a day stands still until the true time has caught up, as the manual has always said and that test requires: the known issue `fast_clocks_blind_views`.
+The new start breaks the promise that the time never falls: `definition_sets_the_time_back`. No fix can keep both that promise and a lag of seconds once a future time has been shown.
 
 **Test.** `WrongClocksTest.viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot`. The tester's script passed too.
 

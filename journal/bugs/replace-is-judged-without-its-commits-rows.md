@@ -13,7 +13,14 @@ A view that is too large for a one-off query is counted in up to 256 slices, by 
 
 **Cost.** Such a commit computes once more each replaced view that can fail. Each slice scans its tables anew.
 
+## Views that are too large even in slices
+
+Slices do not help if no column of the view reaches below its large step, as in a total over many groups. Such a view was still judged on the saved rows, and so were all later views of its commit.
+
+**Fix.** That commit now gets `54000`, and saves nothing. Spared are a view that reads none of the written tables, one whose plan stays the same, and a commit whose views only a migration binds again.
+
+**Test.** `OvertakenStatementsTest.oneThatIsTooLargeEvenInSlicesIsRefusedAndSavesNothing`, which failed before.
+
 ## What is left
 
-Slices do not help if no column of the view reaches below its large step, as in a total over many groups. Such a view is judged on the saved rows: the known issue `large_replace_misses_its_rows`.
-Refusing it would break migrations that work today. Judging it from its backfilled state would need operators that can try rows and undo them.
+A harmless replace of such a view is refused too, though `5074c773` took it: the known issue `large_replace_beside_rows_is_refused`. Judging it from its backfilled state would need operators that can try rows and undo them.

@@ -25,11 +25,16 @@ import org.jspecify.annotations.Nullable;
  * sends again what is held here when the roster ends.
  *
  * <p>Such a definition also starts the time anew if that is far in the future. It first waits for
- * the suspension of all views that read it, so the time never falls under a view.
+ * the suspension of all views that read it, so the time never falls under a view. An order never
+ * does that, since no user has chosen it.
  */
 final class ClockTicks {
   /** A definition or an order that waits for the clock. */
-  record Held(ShardId shard, Bytes command) {}
+  record Held(ShardId shard, Bytes command) {
+    boolean isOrder() {
+      return command.array()[0] == Command.BUILD;
+    }
+  }
 
   private static final long LAG_MICROS_MAX = 2 * Timestamps.SECOND;
 
@@ -66,12 +71,13 @@ final class ClockTicks {
 
   /** Gives up the notices that need wait no longer. */
   List<Held> release() {
-    if (held.isEmpty() || !isRight()) {
+    if (held.isEmpty()) {
       return List.of();
     }
-    List<Held> all = List.copyOf(held);
-    held.clear();
-    return all;
+    List<Held> due =
+        held.stream().filter(each -> isRight() || (each.isOrder() && isInFuture())).toList();
+    due.forEach(held::remove);
+    return due;
   }
 
   /** Whether this node has another time to log, so that epochs should not idle. */
@@ -106,7 +112,7 @@ final class ClockTicks {
   }
 
   private boolean mustRestart() {
-    return !held.isEmpty()
+    return !held.stream().allMatch(Held::isOrder)
         && !heard.isInDoubt()
         && target() > 0
         && isInFuture()

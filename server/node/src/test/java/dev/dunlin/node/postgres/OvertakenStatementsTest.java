@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -311,16 +312,8 @@ class OvertakenStatementsTest {
   @ValueSource(ints = {0, 1})
   void aReplaceThatIsTooLargeForOneQueryIsJudgedWithItsOwnRows(int divisor) throws Exception {
     Database small =
-        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
-          @Override
-          public CompletableFuture<Answer> read(Query query, long least, boolean latest) {
-            return query.keepsErrors()
-                    && !query.overlays().isEmpty()
-                    && !SplitQuery.of(query).fragments().toString().contains(Ops.KEY_HASH)
-                ? CompletableFuture.failedFuture(new SqlException("54000", "too many groups"))
-                : super.read(query, least, latest);
-          }
-        };
+        failingJudgments(
+            query -> !SplitQuery.of(query).fragments().toString().contains(Ops.KEY_HASH));
     String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n, %s AS x FROM t GROUP BY n";
     run(db, "UPDATE t SET n = " + (1 - divisor));
     run(db, replace.formatted("max(n)"));
@@ -330,6 +323,31 @@ class OvertakenStatementsTest {
                   author, "UPDATE t SET n = " + divisor + ";" + replace.formatted("1 / max(n)")))
           .isEqualTo(divisor == 0 ? List.of("22012") : List.of());
     }
+  }
+
+  @Test
+  void oneThatIsTooLargeEvenInSlicesIsRefusedAndSavesNothing() throws Exception {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT %s AS x FROM t";
+    run(db, replace.formatted("max(n)"));
+    try (Connection author = connectTo(failingJudgments(_ -> true))) {
+      assertThat(outcome(author, "UPDATE t SET n = 0;" + replace.formatted("500 / max(n)")))
+          .containsExactly("54000");
+      assertThat(rows(db, "SELECT x, n FROM v, t")).containsExactly("250|250");
+      run(author, replace.formatted("500.0 / max(n)"));
+      run(author, "UPDATE t SET n = 2;" + replace.formatted("500.0 / max(n)"));
+      run(author, "UPDATE t SET n = 1; ALTER TABLE t ALTER id TYPE bigint");
+    }
+  }
+
+  private static Database failingJudgments(Predicate<Query> isTooLarge) {
+    return new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+      @Override
+      public CompletableFuture<Answer> read(Query query, long least, boolean latest) {
+        return query.keepsErrors() && !query.overlays().isEmpty() && isTooLarge.test(query)
+            ? CompletableFuture.failedFuture(new SqlException("54000", "too many groups"))
+            : super.read(query, least, latest);
+      }
+    };
   }
 
   @Test

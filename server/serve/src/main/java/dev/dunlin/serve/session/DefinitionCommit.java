@@ -92,7 +92,11 @@ final class DefinitionCommit {
   }
 
   private ReplacesOverWrites replaces(Catalog whole) {
-    return new ReplacesOverWrites(session, whole, pending.visible(whole));
+    return new ReplacesOverWrites(
+        session,
+        whole,
+        pending.visible(whole),
+        pending.steps().stream().anyMatch(step -> step.definition() instanceof Definition.Replace));
   }
 
   private void tryOnce(

@@ -32,8 +32,9 @@ import java.util.Set;
  *
  * @param saved the cluster's catalog
  * @param draft the transaction's
+ * @param editsQuery false if only migrations bind its views again, which keep their meaning
  */
-record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
+record ReplacesOverWrites(Session session, Catalog saved, Catalog draft, boolean editsQuery) {
   private static final int SLICED_COLUMNS_MAX = 4;
 
   /** Each slice scans the tables anew. One that is too large is cut in four, down to a 256th. */
@@ -42,8 +43,8 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
   private static final int SLICE_BITS_MAX = 8;
 
   /**
-   * Throws if a replace would turn a working view into errors. Returns false if it leaves that
-   * judgment to the cluster.
+   * Throws if a replace would turn a working view into errors, or if nobody can tell. Returns false
+   * if it leaves that judgment to the cluster.
    */
   boolean check(List<RelationId> written) throws IOException {
     List<Relation.View> views =
@@ -52,21 +53,49 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft) {
             .map(Relation.View.class::cast)
             .filter(view -> Faults.mayFail(view, this::find))
             .toList();
-    Set<RelationId> read = new HashSet<>();
-    views.forEach(view -> draft.addWithInputs(view.id(), read));
-    if (Collections.disjoint(read, written)) {
+    if (!readAny(views, written)) {
       return false;
     }
+    boolean areAllJudged = true;
     for (Relation.View view : views) {
       Optional<ErrorCount> after = countOverWrites(view);
       if (after.isEmpty()) {
-        return false;
-      }
-      if (after.get().errorRows() > 0 && isToBlame(view, after.get())) {
+        if (editsQuery && readAny(List.of(view), written) && changesWorkingQuery(view)) {
+          throw tooLarge(view);
+        }
+        areAllJudged = false;
+      } else if (after.get().errorRows() > 0 && isToBlame(view, after.get())) {
         throw ReplaceChecks.refusal(view, after.get());
       }
     }
-    return true;
+    return areAllJudged;
+  }
+
+  private boolean readAny(List<Relation.View> views, List<RelationId> tables) {
+    Set<RelationId> read = new HashSet<>();
+    views.forEach(view -> draft.addWithInputs(view.id(), read));
+    return !Collections.disjoint(read, tables);
+  }
+
+  private boolean changesWorkingQuery(Relation.View view) {
+    return workingVersionOf(view)
+        .filter(live -> !overTables(live.query()).equals(overTables(view.query())))
+        .isPresent();
+  }
+
+  private Rel overTables(Rel rel) {
+    return rel instanceof Rel.Scan scan && find(scan.relation()) instanceof Relation.View view
+        ? overTables(view.query())
+        : Rels.map(rel, this::overTables, expr -> expr);
+  }
+
+  private static SqlException tooLarge(Relation.View view) {
+    return new SqlException(
+            SqlState.LIMIT_EXCEEDED,
+            "materialized view \"%s\" is too large to be checked against this transaction's rows"
+                .formatted(view.name()))
+        .withDetail(
+            "Nothing was saved. Commit the rows and the replace apart, or drop the view and create it again.");
   }
 
   /** Whether the live version does better, both without the commit's rows and with them. */
