@@ -12,6 +12,14 @@ Found by an independent tester (a model) of the fixes to sinks and subscriptions
 
 **Cost.** The sink needs its operator. So it does if compaction has removed its last tombstone, and it may not read the topic's settings.
 
-## What is left
+## In a compacted topic
 
-In a compacted topic, the sink stalls only if a partition now ends before its last record. If other records or markers have taken those offsets, it takes the loss for compaction, and writes a snapshot. `compacted_topic_hides_lost_alerts` shows it.
+Compaction can remove a sink's last record too, and that must not stall it. So the first fix stalled there only if a partition now ended before that record. If other records or markers had taken its offset, the sink took the loss for compaction. A fixer (a model) listed that as open.
+
+**Fix.** The bookmark now says of each last record whether it is a tombstone, and of what time. A missing one counts as compacted only if it is a tombstone older than `delete.retention.ms`, and no other record has its offset.
+
+A marker cannot be told from a gap by a consumer. If it took the offset of so old a tombstone, the snapshot leaves the topic as compaction could have left it. A bookmark of `5074c773` has no time, and counts as old until the sink next writes to that partition.
+
+**Test.** `test_compacted_topic_hides_lost_alerts` in `testing/known-issues/fixed/`. Its control has Kafka remove a real tombstone.
+
+**Cost.** The sink also stalls if another writer uses the key of its last record, and compaction removes that.

@@ -359,6 +359,8 @@ class SinkTest {
         Rig.await(() -> rig.sql("SELECT reported_at" + ofSink).equals(last), false);
       }
       assertThat(rig.sql("SELECT state" + ofSink)).containsExactly("stalled");
+      assertThat(rig.sql("SELECT last_error" + ofSink).getFirst())
+          .contains("RecordTooLarge", "ALTER SINK clogged SET (accept_gap = 'true')");
       rig.sql("ALTER SINK clogged SET (accept_gap = 'true')");
       Rig.await(reader::rows, List.of("3|b"));
     }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a sink's topic has come to. It is committed with the records, as the offsets of the sink's
- * group: for each partition, the offset after the last record and that record's version. The first
- * partition's text has the rest.
+ * group: for each partition, the offset after the last record and that record's version, and as
+ * the last word its time if it is a tombstone. The first partition's text has the rest.
  *
  * @param layout see {@link SinkRecords#layout}. It is empty in a bookmark of format 5 or earlier
  * @param partitionCount how many partitions the keys are spread over, or 0 if that is not known
@@ -37,9 +37,14 @@ record Bookmark(
       }
       List<String> words = List.of(saved.metadata().substring(prefix.length()).split(" ", -1));
       if (saved.offset() > 0) {
+        // Before format 8, the text ended without the time.
+        int timeAt = each.getKey().partition() == 0 ? 5 : 2;
         marks.put(
             each.getKey().partition(),
-            new TopicTail.Mark(saved.offset() - 1, Long.parseLong(words.get(1))));
+            new TopicTail.Mark(
+                saved.offset() - 1,
+                Long.parseLong(words.get(1)),
+                words.size() > timeAt ? Long.parseLong(words.get(timeAt)) : 0));
       }
       if (each.getKey().partition() == 0) {
         first = words;
@@ -62,7 +67,7 @@ record Bookmark(
   Map<TopicPartition, OffsetAndMetadata> offsets(Topic topic, String prefix) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     Map<Integer, TopicTail.Mark> all = new HashMap<>(marks);
-    all.putIfAbsent(0, new TopicTail.Mark(-1, 0));
+    all.putIfAbsent(0, new TopicTail.Mark(-1, 0, 0));
     all.forEach((partition, mark) ->
         offsets.put(
             topic.partition(partition),
@@ -72,7 +77,9 @@ record Bookmark(
                     + version
                     + " "
                     + mark.version()
-                    + (partition == 0 ? " " + layout + " " + partitionCount + " " + errors : ""))));
+                    + (partition == 0 ? " " + layout + " " + partitionCount + " " + errors : "")
+                    + " "
+                    + mark.tombstoneMillis())));
     return offsets;
   }
 }

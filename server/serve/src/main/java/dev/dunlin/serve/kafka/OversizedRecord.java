@@ -1,6 +1,9 @@
 package dev.dunlin.serve.kafka;
 
 import dev.dunlin.core.Changes;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.engine.api.LiveColumns;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Relation;
@@ -38,6 +41,21 @@ final class OversizedRecord {
       }
       next.onCompletion(where, failure);
     };
+  }
+
+  /** A try's failure. If that is such a refusal, it says how the sink can go on. */
+  static RuntimeException withAdvice(RuntimeException failure, Connector sink) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof RecordTooLargeException) {
+        SqlException refusal =
+            new SqlException(SqlState.LIMIT_EXCEEDED, Outcomes.describe(cause, sink))
+                .withDetail("Raise the topic's limit, or change or delete the row.");
+        return SinkStatements.startVersion(sink) == 0
+            ? refusal
+            : SinkStatements.withGapAdvice(refusal, sink);
+      }
+    }
+    return failure;
   }
 
   /**

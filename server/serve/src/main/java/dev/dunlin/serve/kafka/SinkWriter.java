@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -114,6 +115,8 @@ final class SinkWriter {
       KafkaProducer<byte[], byte[]> producer = fencingProducer(shift.connector, name, batchBytes);
       try {
         new SinkWriter(shift, topic, producer, consumer, batchBytes).resume();
+      } catch (RuntimeException failure) {
+        throw OversizedRecord.withAdvice(failure, shift.connector);
       } finally {
         // Given time, it aborts an open transaction.
         producer.close(Duration.ofSeconds(2));
@@ -420,9 +423,9 @@ final class SinkWriter {
   }
 
   private void send(ProducerRecord<byte[], byte[]> record, long version) {
+    Callback noteWritten = tail.onWritten(version, record.value() == null);
     Future<?> sent =
-        producer.send(
-            record, shift.oversized.onRefusal(version, record.key(), tail.onWritten(version)));
+        producer.send(record, shift.oversized.onRefusal(version, record.key(), noteWritten));
     shift.noteWork();
     // A send that fails at once has waited for room, and so would each one after it.
     if (sent.isDone()) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.sink.SinkStatements;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -20,8 +21,14 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 final class TopicTail {
   private static final long LOOK_MILLIS = 2_000;
 
-  /** A partition's last record. */
-  record Mark(long offset, long version) {}
+  /**
+   * A partition's last record.
+   *
+   * @param tombstoneMillis a tombstone's time, or {@link #HAS_VALUE}. It is 0 if that is not known
+   */
+  record Mark(long offset, long version, long tombstoneMillis) {
+    static final long HAS_VALUE = Long.MAX_VALUE;
+  }
 
   private final Shift shift;
   private final Topic topic;
@@ -50,8 +57,10 @@ final class TopicTail {
     Map<Integer, Mark> marks = bookmark.marks();
     reconnections.markSeen();
     Set<Integer> lost = lostOf(marks, true);
-    if (!lost.isEmpty() && !SinkStatements.maySkip(shift.connector, bookmark.version())) {
-      checkMayBeCompacted(lost, marks);
+    if (!lost.isEmpty()
+        && !SinkStatements.maySkip(shift.connector, bookmark.version())
+        && !mayBeCompacted(lost, marks)) {
+      throw SinkStatements.withGapAdvice(lossIn(lost), shift.connector);
     }
     synchronized (this) {
       written.putAll(marks);
@@ -61,11 +70,25 @@ final class TopicTail {
     return lost;
   }
 
-  /** Compaction removes a last record that is an old tombstone, but leaves the partition's end. */
-  private void checkMayBeCompacted(Set<Integer> lost, Map<Integer, Mark> marks) {
-    if (topic.tombstoneRetentionMillis().isEmpty() || !lostOf(marks, false).isEmpty()) {
-      throw SinkStatements.withGapAdvice(lossIn(lost), shift.connector);
+  /**
+   * Compaction removes a last record only if it is an old tombstone. It leaves the partition's end,
+   * and gives that offset to no other record.
+   */
+  private boolean mayBeCompacted(Set<Integer> lost, Map<Integer, Mark> marks) {
+    OptionalLong retentionMillis = topic.tombstoneRetentionMillis();
+    if (retentionMillis.isEmpty() || !lostOf(marks, false).isEmpty()) {
+      return false;
     }
+    long oldMillis = Math.max(0, System.currentTimeMillis() - retentionMillis.getAsLong());
+    Map<Integer, Long> offsets = new TreeMap<>();
+    for (int partition : lost) {
+      Mark mark = requireNonNull(marks.get(partition));
+      if (mark.tombstoneMillis() > oldMillis) {
+        return false;
+      }
+      offsets.put(partition, mark.offset());
+    }
+    return versionsAt(offsets).isEmpty();
   }
 
   private static SqlException lossIn(Set<Integer> partitions) {
@@ -73,10 +96,11 @@ final class TopicTail {
         SqlState.VERSION_TOO_OLD, "Kafka has lost records of the partitions " + partitions);
   }
 
-  Callback onWritten(long version) {
+  Callback onWritten(long version, boolean isTombstone) {
     return (where, failure) -> {
       if (failure == null) {
-        note(where.partition(), new Mark(where.offset(), version));
+        long tombstoneMillis = isTombstone ? where.timestamp() : Mark.HAS_VALUE;
+        note(where.partition(), new Mark(where.offset(), version, tombstoneMillis));
       }
     };
   }
