@@ -18,7 +18,11 @@ Found by a fixer (a model), as the cost of [letting such sinks go on](upgrade-st
 
 **Cost.** Such a sink needs its operator if a source goes on writing to its tables, even if no row of the view changes.
 
+## Views that read the time
+
+A fixer (a model) who read the code saw that one version is too many here: a write brings a row, and the time takes it away before the snapshot. Such a sink now stalls at any write in the gap. `test_time_takes_a_written_row_away`, in the same file, shows it.
+
 ## What is left
 
 - The old release's last report cannot tell an idle sink from one that is a few versions behind. What that one had yet to send is replaced by the snapshot. `upgrade_skips_undelivered_rows` shows it. Only stalling every such sink would close this.
-- From reading: a row that `now()` alone brings and takes away during the rebuild is missed, as in any outage. And a write in the very epoch in which versions skip is not counted, since nothing can resume from before that.
+- From reading: a row that `now()` alone brings and takes away during the rebuild is in no version, as in any outage. And a write in the very epoch in which versions skip is not counted, since nothing can resume from before that.

@@ -8,17 +8,15 @@ from scenes.old import old_launcher
 from scenes.surroundings import Webhook
 
 
-def run(cluster, retention):
+def run(cluster, query):
     current, cluster.launcher = cluster.launcher, old_launcher()
     cluster.found()
     hook = Webhook(cluster)
-    cluster.must(
-        f"CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ) WITH (event_time = 'at', retention = '{retention}')"
-    )
+    cluster.must("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ) WITH (event_time = 'at', retention = '1 hour')")
     cluster.load("t", "i, now() - interval '3590 seconds' + i * interval '10 milliseconds'", 300_000, step=30_000)
     cluster.must(
         "CREATE MATERIALIZED VIEW hashed AS SELECT id, md5(id::text) FROM t WHERE id > 50000",
-        "CREATE MATERIALIZED VIEW v AS SELECT id FROM hashed WHERE id > 299990",
+        f"CREATE MATERIALIZED VIEW v AS {query}",
         f"CREATE SINK pager FROM v WITH (url = '{hook.url}', snapshot = 'false')",
     )
     time.sleep(5)
@@ -33,8 +31,8 @@ def run(cluster, retention):
 
 @pytest.mark.race
 def test(cluster):
-    run(cluster, "1 hour")
+    run(cluster, "SELECT count(*) FROM hashed WHERE id > 299990")
 
 
 def test_control(cluster):
-    run(cluster, "2 hours")
+    run(cluster, "SELECT id FROM hashed WHERE id > 299990")

@@ -1,22 +1,25 @@
 """A row comes and goes while an upgrade rebuilds a view. Its sinks must stall, and idle ones must go on."""
 
+import pytest
 from rig import expect, until
 from scenes.old import old_launcher
 from scenes.surroundings import Webhook
 
+RECENT = "at > now() - interval '1 second'"
 
-def run(kafka, *writes):
+
+def run(kafka, *writes, condition="true"):
     """Gives the sinks that needed their operator."""
     cluster = kafka.cluster
     current, cluster.launcher = cluster.launcher, old_launcher()
     cluster.found()
     hook = Webhook(cluster)
     kafka.create("alerts")
-    cluster.must("CREATE TABLE t (id INT PRIMARY KEY)")
+    cluster.must("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT '2100-01-01')")
     cluster.load("t", "i + 10", 300_000, step=30_000)
     cluster.must(
-        "CREATE MATERIALIZED VIEW hashed AS SELECT id, md5(id::text) FROM t",
-        "CREATE MATERIALIZED VIEW v AS SELECT id FROM hashed WHERE id < 5",
+        "CREATE MATERIALIZED VIEW hashed AS SELECT id, at, md5(id::text) FROM t",
+        f"CREATE MATERIALIZED VIEW v AS SELECT id FROM hashed WHERE id < 5 AND {condition}",
         f"CREATE SINK pager FROM v WITH (url = '{hook.url}', snapshot = 'false')",
         f"CREATE SINK topic FROM v WITH (brokers = '{kafka.address}', topic = 'alerts', snapshot = 'false')",
     )
@@ -46,5 +49,11 @@ def test(kafka):
     expect(stalled == {"pager", "topic"}, f"only {stalled} stalled")
 
 
-def test_control(kafka):
-    assert not run(kafka)
+def test_time_takes_a_written_row_away(kafka):
+    stalled = run(kafka, "INSERT INTO t VALUES (1, now())", condition=RECENT)
+    expect(stalled == {"pager", "topic"}, f"only {stalled} stalled")
+
+
+@pytest.mark.parametrize("condition", ["true", RECENT])
+def test_control(kafka, condition):
+    assert not run(kafka, condition=condition)

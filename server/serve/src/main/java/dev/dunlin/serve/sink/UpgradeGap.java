@@ -1,13 +1,16 @@
 package dev.dunlin.serve.sink;
 
+import dev.dunlin.core.ChangeCause;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.ExpiryEffects;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.connect.Option;
 import java.util.HashSet;
 import java.util.Map;
@@ -16,7 +19,7 @@ import java.util.Set;
 
 /**
  * A view has no changes while an upgrade rebuilds it. A sink that wants each change passes that gap
- * by itself only if no write can have brought a row that another took away. The shards keep the
+ * by itself only if no row can have come and gone unseen. The shards keep the
  * changes of the view's tables for that, as long as the sink has {@link Option#UPGRADED_AT}.
  */
 public final class UpgradeGap {
@@ -60,7 +63,10 @@ public final class UpgradeGap {
     }
   }
 
-  /** The snapshot shows all that one version has done, but not what a second has undone. */
+  /**
+   * The snapshot shows all that one version has done, but not what a second, or the time, has
+   * undone. It also shows all that expiries have done, if those can only take rows away.
+   */
   private static boolean mayHideRows(long upgradedAt, long end, Relation view, SinkHost host) {
     Catalog catalog = host.database().catalog();
     Numbering numbering = catalog.numbering();
@@ -70,10 +76,13 @@ public final class UpgradeGap {
       epoch++;
     }
     OptionalLong after = OptionalLong.of(numbering.versionOf(epoch));
+    RelationId live = catalog.findByOrigin(view.origin()).orElseThrow(SinkLayout.Changed::new).id();
     Set<RelationId> inputs = new HashSet<>();
-    catalog.addWithInputs(
-        catalog.findByOrigin(view.origin()).orElseThrow(SinkLayout.Changed::new).id(), inputs);
+    catalog.addWithInputs(live, inputs);
+    int versionsMax = inputs.stream().anyMatch(input -> isTimed(input, catalog)) ? 0 : 1;
     Set<Long> changedIn = new HashSet<>();
+    Set<RelationId> changed = new HashSet<>();
+    boolean hasWrite = false;
     for (RelationId input : inputs) {
       if (!(catalog.find(input).orElse(null) instanceof Relation.Table table)) {
         continue;
@@ -84,8 +93,10 @@ public final class UpgradeGap {
           changes = host.await(subscription.next());
           if (!changes.rows().isEmpty() && changes.version() <= end) {
             changedIn.add(changes.version());
+            changed.add(input);
+            hasWrite |= !changes.causes().stream().allMatch(ChangeCause.EXPIRY::equals);
           }
-          if (changedIn.size() > 1) {
+          if (hasWrite && changedIn.size() > versionsMax) {
             return true;
           }
         } while (changes.version() < end);
@@ -97,6 +108,12 @@ public final class UpgradeGap {
         throw error;
       }
     }
-    return false;
+    return changedIn.size() > versionsMax
+        && !new ExpiryEffects(catalog, changed).onlyRemoveRowsOf(live);
+  }
+
+  private static boolean isTimed(RelationId relation, Catalog catalog) {
+    return catalog.find(relation).orElse(null) instanceof Relation.View view
+        && Rels.isTimed(view.query());
   }
 }
