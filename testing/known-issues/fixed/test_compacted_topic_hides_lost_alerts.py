@@ -46,7 +46,7 @@ def test(kafka, taker, retention_ms):
     os.truncate(segment, size)
     cluster.launch(java(cluster, "kafka.Kafka", cluster.folder / "broker.properties"))
     count = 10 if taker == "record" else last_lost - first_lost
-    producer = Producer(kafka.client | {"transactional.id": "other"})
+    producer = Producer(kafka.client | {"transactional.id": "other", "allow.auto.create.topics": False})
     producer.init_transactions(120)
     producer.begin_transaction()
     for number in range(count):
