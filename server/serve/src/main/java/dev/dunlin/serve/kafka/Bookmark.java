@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a sink's topic has come to. It is committed with the records, as the offsets of the sink's
- * group: for each partition, the offset after the last record and that record's version, and as
- * the last word its time if it is a tombstone. The first partition's text has the rest.
+ * group: for each partition, the offset after the last record and that record's version, and as the
+ * last word its time if it is a tombstone. The first partition's text has the rest.
  *
  * @param layout see {@link SinkRecords#layout}. It is empty in a bookmark of format 5 or earlier
  * @param partitionCount how many partitions the keys are spread over, or 0 if that is not known

@@ -19,8 +19,8 @@ import java.util.Set;
 
 /**
  * A view has no changes while an upgrade rebuilds it. A sink that wants each change passes that gap
- * by itself only if no row can have come and gone unseen. The shards keep the
- * changes of the view's tables for that, as long as the sink has {@link Option#UPGRADED_AT}.
+ * by itself only if no row can have come and gone unseen. The shards keep the changes of the view's
+ * tables for that, as long as the sink has {@link Option#UPGRADED_AT}.
  */
 public final class UpgradeGap {
   /** The sink's options once it has passed the gap, or has found that it must not. */
