@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -157,6 +159,63 @@ class SourceFamilyTest {
   }
 
   @Test
+  void andOneThatIsInsertedFirstOrWhoseDeleteComesLate(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "belated", 1);
+    rig.sql("DROP SOURCE belated_b");
+    shop.createRival("belated_too");
+    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.event("a", 0, 1, 2, 2, 1), shop.end(1, 2, 0));
+    shop.send(
+        shop.event("b", 0, 2, 1, 1, 2).at(1),
+        shop.event("a", 0, 2, 1, 1, 1).asDelete().at(2),
+        shop.end(2, 1, 1));
+    shop.send(shop.event("b", 0, 4, 1, 2, 4), shop.end(4, 0, 1));
+    rig.awaitRows("SELECT n FROM belated_a WHERE id = 2", "4");
+    shop.send(shop.event("a", 0, 3, 1, 2, 1).asDelete(), shop.end(3, 1, 0));
+    shop.send(shop.event("a", 0, 5, 1, 9, 5), shop.end(5, 1, 0));
+    rig.awaitRows("SELECT n FROM belated_a WHERE id = 9", "5");
+    assertThat(rig.sql("TABLE belated_a ORDER BY id")).containsExactly("1|2", "2|4", "9|5");
+  }
+
+  @Test
+  void aNewSourcesOldEventsLeaveTheRowsThatHaveMovedOn(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "newcomer", 2);
+    rig.sql("DROP SOURCE newcomer_b");
+    for (int id = 1; id <= 5; id++) {
+      shop.send(shop.event("b", 0, 1, id, id, 1));
+    }
+    shop.send(shop.end(1, 0, 5));
+    // 1 to 3 move to a, and 3 comes back. Compaction has left only the tombstone of 4's delete.
+    shop.send(new Message(shop.topic("b"), 0, "{'id':4}", null));
+    shop.send(shop.event("b", 0, 2, 1, 1, 1).asDelete(), shop.end(2, 0, 1));
+    shop.send(shop.event("a", 0, 3, 1, 1, 3), shop.event("a", 0, 3, 2, 4, 3), shop.end(3, 2, 0));
+    for (int id = 2; id <= 3; id++) {
+      shop.send(shop.event("a", 1, 4, id - 1, id, 4), shop.event("b", 0, 4, id - 1, id, 1).asDelete());
+    }
+    shop.send(shop.end(4, 2, 2), shop.event("a", 1, 5, 1, 3, 4).asDelete(), shop.end(5, 1, 0));
+    shop.send(shop.event("b", 0, 6, 1, 3, 6), shop.end(6, 0, 1));
+    shop.send(shop.event("a", 0, 7, 1, 7, 7), shop.end(7, 1, 0));
+    String rows = "TABLE newcomer_a ORDER BY id";
+    rig.awaitRows(rows, "1|3", "2|4", "4|3", "7|7");
+    // Its new readers know only their last events.
+    rig.sql("ALTER SOURCE newcomer_a SET (ignore_fields = 'x')");
+    shop.createRival("newcomer_too");
+    rig.awaitRows(rows, "1|3", "2|4", "3|6", "4|3", "5|1", "7|7");
+
+    rig.sql("DROP SOURCE newcomer_too");
+    rig.awaitRows("SELECT sum(next_offset) FROM dunlin.sources WHERE name = 'newcomer_a'", "6");
+    rig.admin
+        .deleteRecords(
+            Map.of(new TopicPartition(shop.topic("a"), 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    shop.createRival("newcomer_b");
+    String error = shop.awaitError("b", "could undo later ones that \"newcomer_a\" has saved");
+    assertThat(rig.sql(rows)).containsExactly("1|3", "2|4", "3|6", "4|3", "5|1", "7|7");
+    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
+    rig.awaitRows(rows, "2|4", "3|6", "4|3", "5|1", "7|7");
+  }
+
+  @Test
   void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "routed", ".").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));
@@ -293,6 +352,13 @@ class SourceFamilyTest {
       rig.sql(
           "CREATE SOURCE %s INTO %s_%s WITH (%s, format = 'debezium'%s)"
               .formatted(source, name, table, rig.options(topic(table)), options));
+    }
+
+    /** A source that brings b into the table of a. */
+    void createRival(String source) throws Exception {
+      rig.sql(
+          "CREATE SOURCE %s INTO %s_a WITH (%s, format = 'debezium')"
+              .formatted(source, name, rig.options(topic("b"))));
     }
 
     String topic(String table) {

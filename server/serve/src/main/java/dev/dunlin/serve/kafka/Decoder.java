@@ -47,6 +47,15 @@ final class Decoder {
       return new Effect(key, null, Needs.NONE, null, why);
     }
 
+    Effect without(boolean delete, boolean row) {
+      return new Effect(
+          delete ? null : deleted,
+          row ? null : stored,
+          row || stored == null
+              ? Needs.NONE
+              : new Needs(needs.unsent(), needs.omitted(), null, null));
+    }
+
     @SuppressWarnings("ReferenceEquality") // It has the components of NONE.
     boolean truncates() {
       return this == TRUNCATE;

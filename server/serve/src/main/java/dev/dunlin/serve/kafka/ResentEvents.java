@@ -85,7 +85,7 @@ final class ResentEvents implements AutoCloseable {
           end -= step, step *= 2) {
         cursor.seek(Math.max(start, end - step));
         ConsumerRecord<byte[], byte[]> next;
-        while ((next = nextEvent(cursor, end)) != null) {
+        while ((next = cursor.nextEvent(end)) != null) {
           last = next;
         }
       }
@@ -133,7 +133,7 @@ final class ResentEvents implements AutoCloseable {
 
   private boolean hasOriginal(ConsumerRecord<byte[], byte[]> record, TransactionMark mark) {
     if (skippedFrom != NONE) {
-      ConsumerRecord<byte[], byte[]> next = nextEvent(requireNonNull(originals), skippedFrom);
+      ConsumerRecord<byte[], byte[]> next = requireNonNull(originals).nextEvent(skippedFrom);
       if (next != null && isCopy(next, record, mark)) {
         return true;
       }
@@ -179,7 +179,7 @@ final class ResentEvents implements AutoCloseable {
     long offset = Math.min(cursor.offsetAt(commitMillis).orElse(end), end) - 2;
     for (long step = 16; offset > start; offset -= step, step *= 2) {
       cursor.seek(offset);
-      if (Optional.ofNullable(nextEvent(cursor, end))
+      if (Optional.ofNullable(cursor.nextEvent(end))
           .flatMap(this::markOf)
           .filter(found -> !found.hasPlace() || found.commitMillis() < commitMillis)
           .isPresent()) {
@@ -187,15 +187,6 @@ final class ResentEvents implements AutoCloseable {
       }
     }
     return start;
-  }
-
-  private static @Nullable ConsumerRecord<byte[], byte[]> nextEvent(
-      TopicCursor cursor, long before) {
-    ConsumerRecord<byte[], byte[]> next = cursor.next(before);
-    while (next != null && next.value() == null) {
-      next = cursor.next(before);
-    }
-    return next;
   }
 
   private boolean isCopy(

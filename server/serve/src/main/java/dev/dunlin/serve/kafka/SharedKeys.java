@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Settles the keys that several sources write in one commit, as when a transaction moves a row
  * between two tables that feed one. A commit's writes have no order, and each source must pass its
  * own places. So the other sources' rows of such a key become copies of the one that the database
- * wrote last.
+ * wrote last. Within one transaction a row beats another table's delete, whichever came first.
  */
 final class SharedKeys {
   private record Row(Draft draft, int at) {
@@ -33,8 +33,18 @@ final class SharedKeys {
       return draft.source().id() == other.draft.source().id();
     }
 
-    boolean precedes(Row other) {
-      return mark().flatMap(own -> other.mark().map(own::precedes)).orElse(false);
+    boolean losesTo(Row other) {
+      TransactionMark own = mark().orElse(null);
+      TransactionMark theirs = other.mark().orElse(null);
+      if (own == null || theirs == null) {
+        return false;
+      }
+      boolean isMove =
+          deletes() != other.deletes()
+              && !own.id().isEmpty()
+              && own.id().equals(theirs.id())
+              && !own.table().equals(theirs.table());
+      return isMove ? deletes() : own.precedes(theirs);
     }
 
     /** At its own place, and with no guard. */
@@ -46,6 +56,10 @@ final class SharedKeys {
       }
       columns.set(columns.size() - 1, Batch.nulls(List.of(Type.TEXT), 1).getFirst());
       return copy.withColumns(columns);
+    }
+
+    private boolean deletes() {
+      return draft.rows().rows().weights()[at] < 0;
     }
 
     private Batch alone() {
@@ -83,7 +97,7 @@ final class SharedKeys {
             if (other != null && !other.isOfSourceOf(row)) {
               shared.add(key);
             }
-            if (other == null || !row.precedes(other)) {
+            if (other == null || !row.losesTo(other)) {
               latest.put(key, row);
             }
           });

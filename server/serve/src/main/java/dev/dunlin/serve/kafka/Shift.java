@@ -260,9 +260,13 @@ final class Shift implements ReaderHost, SinkHost {
 
   /** What is saved for each of the connector's parts, whoever runs it. */
   Map<Integer, Progress> saved() {
+    return savedOf(connector);
+  }
+
+  Map<Integer, Progress> savedOf(Connector any) {
     return await(Progress.readAll(database)).stream()
-        .filter(row -> row.connector() == connector.id())
-        .filter(row -> row.rewinds() >= Offsets.rewindsOf(connector, row.part()))
+        .filter(row -> row.connector() == any.id())
+        .filter(row -> row.rewinds() >= Offsets.rewindsOf(any, row.part()))
         .collect(Collectors.toMap(Progress::part, row -> row));
   }
 

@@ -75,6 +75,14 @@ final class SourceBatch {
     return events;
   }
 
+  void replaceEffect(int event, Decoder.Effect effect) {
+    Event old = events.get(event);
+    events.set(
+        event,
+        new Event(
+            old.record, effect, old.error, old.targets, old.nextStampMicros, old.transaction));
+  }
+
   /** The record of one of its events, which must all be of one partition. */
   ConsumerRecord<byte[], byte[]> recordAt(long offset) {
     int low = 0;

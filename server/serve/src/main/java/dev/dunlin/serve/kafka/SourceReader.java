@@ -71,7 +71,7 @@ final class SourceReader {
     this.account = account;
     source = shift.connector;
     ends = new PartitionEnds(shift, topic);
-    writes = new SourceWrites(shift, ends);
+    writes = new SourceWrites(shift, ends, topic);
     decoder = new Decoder(source, writes.table());
     transactions = new UpstreamTransactions(source, transactionEnds, resent);
     familyWrites =

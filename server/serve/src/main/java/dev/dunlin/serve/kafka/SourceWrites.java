@@ -24,7 +24,6 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,17 +54,19 @@ final class SourceWrites {
   private final Relation.Table table;
   private final SettledReads reads;
   private final KeyLookup lookup;
+  private final RivalSources rivals;
   private Optional<Sent> sent = Optional.empty();
 
   /** The last batch's records, if the shards may leave some out. */
   private List<ConsumerRecord<byte[], byte[]>> stamped = List.of();
 
-  SourceWrites(Shift shift, PartitionEnds ends) {
+  SourceWrites(Shift shift, PartitionEnds ends, Topic topic) {
     this.shift = shift;
     this.ends = ends;
     table = findTable();
     reads = SettledReads.of(shift, table);
     lookup = new KeyLookup(reads);
+    rivals = new RivalSources(shift, table, topic);
   }
 
   Relation.Table table() {
@@ -122,7 +123,6 @@ final class SourceWrites {
           isFromDatabase
               && (hasOnePartition || !winsTies)
               && table.options().revision().isPresent();
-      Map<Long, Long> nextPlaces = new HashMap<>();
       waves =
           new Waves(
               shift.connector,
@@ -134,7 +134,7 @@ final class SourceWrites {
               new RejectedValues(
                   shift.connector, table, batch.events(), SourceWrites.this::rejectsOf),
               new RejectedCorrections(
-                  shift.connector, table, lookup, record -> wasPassed(record, nextPlaces)));
+                  shift.connector, table, lookup, new PassedRecords(shift, shift.connector)::has));
     }
 
     /**
@@ -144,7 +144,7 @@ final class SourceWrites {
      *     again
      */
     boolean saveThrough(int end) {
-      waves.select(batch.savedEvents(), end);
+      select(end);
       while (waves.hasNext()) {
         finish();
         if (isAltered()) {
@@ -164,7 +164,7 @@ final class SourceWrites {
 
     /** As many of the unsaved events before this one as make one wave. */
     Draft draft(int end) {
-      waves.select(batch.savedEvents(), end);
+      select(end);
       return draftOf(waves.next(true));
     }
 
@@ -174,6 +174,11 @@ final class SourceWrites {
         stamped =
             batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
       }
+    }
+
+    private void select(int end) {
+      rivals.withdrawOutdated(batch, batch.savedEvents(), Math.min(end, batch.end()));
+      waves.select(batch.savedEvents(), end);
     }
 
     private Draft draftOf(Waves.Wave wave) {
@@ -230,8 +235,8 @@ final class SourceWrites {
 
   /** How many of the first of a partition's events some shard has passed. */
   int countPassed(List<SourceBatch.Event> events) {
-    Map<Long, Long> nextPlaces = new HashMap<>();
-    return (int) events.stream().takeWhile(event -> wasPassed(event.record(), nextPlaces)).count();
+    PassedRecords passed = new PassedRecords(shift, shift.connector);
+    return (int) events.stream().takeWhile(event -> passed.has(event.record())).count();
   }
 
   /**
@@ -279,16 +284,6 @@ final class SourceWrites {
       list(shift.connector, losers.sort().rejects());
     }
     stamped = List.of();
-  }
-
-  /** It asks the shards once for each partition, and keeps their answers in {@code nextPlaces}. */
-  private boolean wasPassed(ConsumerRecord<byte[], byte[]> record, Map<Long, Long> nextPlaces) {
-    long next =
-        nextPlaces.computeIfAbsent(
-            SourceRows.partition(record, Offsets.rewindsOf(shift.connector)),
-            partition ->
-                shift.await(shift.database.nextSourcePlace(shift.connector.id(), partition)));
-    return SourceRows.place(record.offset()) < next;
   }
 
   private boolean haveGuardsHeld() {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.kafka;
 
+import dev.dunlin.plan.connect.Connector;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,12 +25,17 @@ final class TopicCursor implements AutoCloseable {
   private final Deque<ConsumerRecord<byte[], byte[]>> polled = new ArrayDeque<>();
 
   TopicCursor(Shift shift, int part) {
+    this(shift, shift.connector, part);
+  }
+
+  /** For a partition of another source. */
+  TopicCursor(Shift shift, Connector source, int part) {
     this.shift = shift;
-    partition = new TopicPartition(shift.connector.topic(), part);
+    partition = new TopicPartition(source.topic(), part);
     // No budget counts these records, so only one is unpacked at a time.
     consumer =
         ClientSettings.consumer(
-            shift.connector,
+            source,
             Map.of("fetch.max.bytes", FETCH_BYTES, "fetch.max.wait.ms", 10, "max.poll.records", 1));
     consumer.assign(List.of(partition));
   }
@@ -64,6 +70,15 @@ final class TopicCursor implements AutoCloseable {
       consumer.poll(POLL).forEach(polled::add);
     }
     return polled.isEmpty() || polled.getFirst().offset() >= before ? null : polled.remove();
+  }
+
+  /** The same, but for tombstones. */
+  @Nullable ConsumerRecord<byte[], byte[]> nextEvent(long before) {
+    ConsumerRecord<byte[], byte[]> next = next(before);
+    while (next != null && next.value() == null) {
+      next = next(before);
+    }
+    return next;
   }
 
   @Override

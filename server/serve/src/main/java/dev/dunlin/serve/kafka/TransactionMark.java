@@ -82,6 +82,15 @@ record TransactionMark(
     return lsn == other.lsn ? totalOrder < other.totalOrder : lsn < other.lsn;
   }
 
+  /** Whether it is earlier than the other, which is of another table, or of its transaction. */
+  boolean isNoLaterThan(TransactionMark other) {
+    if (!id.equals(other.id)) {
+      return precedes(other);
+    }
+    return !id.isEmpty()
+        || (lsn > 0 && other.lsn > 0 ? lsn < other.lsn : commitMillis < other.commitMillis);
+  }
+
   /** Whether it is of a transaction, and has a place in the WAL. */
   boolean hasPlace() {
     return !id.isEmpty() && lsn > 0;

@@ -17,6 +17,8 @@ public enum Check {
   PLACEHOLDERS,
   /** That a comparison finds no row which differs from the database's. */
   ROWS,
+  /** That no old event undoes a later one of another source of the table. */
+  MOVES,
   /** That no version holds a part of the database's transaction. */
   TRANSACTIONS;
 
