@@ -11,14 +11,13 @@
 Two transactions were still saved in either order, which a fixer (a model) showed with a stalled source. Now a transaction takes the other source's earlier ones along (`Whereabouts`). It waits until each of that source's partitions has a later event, or is drained both after the transaction was read and 1 s after it was sent.
 Only PostgreSQL's places give that order. By clocks, two transactions could wait for each other for ever.
 
-**Test.** `SourceFamilyTest.aRowThatMovesBetweenTwoSourcesOfOneTableStays` and `soDoesOneThatMovesInTwoTransactions`.
+A delete that reaches Kafka later still is dropped by [the rule for old events](second-source-replays-an-old-delete.md). Within one transaction, a row beats another table's delete even if it was inserted first.
+
+**Test.** `SourceFamilyTest.aRowThatMovesBetweenTwoSourcesOfOneTableStays`, `soDoesOneThatMovesInTwoTransactions` and `andOneThatIsInsertedFirstOrWhoseDeleteComesLate`.
 
 **Cost.** A commit with several sources of one table hashes their keys, and parses the events of shared keys again. It was not measured.
 A transaction waits up to 2 s for a quiet source of its table, and stalls with a stalled one.
 
 ## What is left
 
-`other_source_deletes_a_moved_row` shows two cases that the order does not mend.
-
-- The row is inserted first, and deleted afterwards. The delete has only a key, and a row does not store which source wrote it. That would take a new store with an entry for each row, which was not built.
-- The delete reaches Kafka over 1 s after the later insert. The transaction topic could tell of it, but only if it has one partition and is read from far enough back. That was not built.
+`other_source_deletes_a_moved_row`: the row is inserted first, and deleted in a later transaction. The delete has only a key, and a row does not store which source wrote it.

@@ -189,7 +189,8 @@ class SourceFamilyTest {
     shop.send(shop.event("b", 0, 2, 1, 1, 1).asDelete(), shop.end(2, 0, 1));
     shop.send(shop.event("a", 0, 3, 1, 1, 3), shop.event("a", 0, 3, 2, 4, 3), shop.end(3, 2, 0));
     for (int id = 2; id <= 3; id++) {
-      shop.send(shop.event("a", 1, 4, id - 1, id, 4), shop.event("b", 0, 4, id - 1, id, 1).asDelete());
+      shop.send(
+          shop.event("a", 1, 4, id - 1, id, 4), shop.event("b", 0, 4, id - 1, id, 1).asDelete());
     }
     shop.send(shop.end(4, 2, 2), shop.event("a", 1, 5, 1, 3, 4).asDelete(), shop.end(5, 1, 0));
     shop.send(shop.event("b", 0, 6, 1, 3, 6), shop.end(6, 0, 1));

@@ -56,7 +56,9 @@ final class RivalHistory {
       return other != null && (mark == null || mark.isNoLaterThan(other));
     }
 
-    /** Whether no earlier record of its partition matters to the other, even if this is a repeat. */
+    /**
+     * Whether no earlier record of its partition matters to the other, even if this is a repeat.
+     */
     boolean isClearlyBefore(Moment other) {
       return mark != null
           && (other.mark == null
@@ -219,7 +221,9 @@ final class RivalHistory {
       }
       int part = partition.number();
       long topicEnd = topic.readableEnds(topic.shape().partitions()).getOrDefault(part, 0L);
-      long reported = Math.min(topicEnd, shift.savedOf(rival).getOrDefault(part, Progress.none(0, 0)).position());
+      long reported =
+          Math.min(
+              topicEnd, shift.savedOf(rival).getOrDefault(part, Progress.none(0, 0)).position());
       if (since == null) {
         end = offsetBefore(cursor, moment, reported, topicEnd, isBacklog);
         since = moment;
@@ -273,7 +277,9 @@ final class RivalHistory {
       boolean truncates = false;
       long from = end;
       ConsumerRecord<byte[], byte[]> record;
-      for (count = 0; count < STRETCH_RECORDS && (record = cursor.next(topicEnd)) != null; count++) {
+      for (count = 0;
+          count < STRETCH_RECORDS && (record = cursor.next(topicEnd)) != null;
+          count++) {
         TransactionMark mark = Moment.of(envelope, record).mark();
         boolean isOfLaterSnapshot = mark != null && mark.id().isEmpty() && moment.mayYieldTo(mark);
         if (record.offset() >= reported && !isOfLaterSnapshot && !passed.has(record)) {
@@ -313,7 +319,8 @@ final class RivalHistory {
         }
       }
       key.clear();
-      out.accept(keyOf(key, keyEnvelope.open(Decoder.requireKey(record), key::read), record), false);
+      out.accept(
+          keyOf(key, keyEnvelope.open(Decoder.requireKey(record), key::read), record), false);
     } catch (SqlException _) {
       // It is among the rival's rejects.
     }

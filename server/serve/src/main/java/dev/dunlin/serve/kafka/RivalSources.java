@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * which brings another table of the same connector into the same one. {@link Whereabouts} saves
  * their transactions in order, but a new source begins in the past, and a record may come late.
  *
- * <p>An event loses its effect on a key if the rival's last saved event of that key stores a row, and
- * is later or of the same transaction. Its shard then does not pass it, so the next reader judges it again.
+ * <p>An event loses its effect on a key if the rival's last saved event of that key stores a row,
+ * and is later or of the same transaction. Its shard then does not pass it, so the next reader
+ * judges it again.
  */
 final class RivalSources {
   private final Shift shift;
@@ -38,7 +39,9 @@ final class RivalSources {
     envelope = new Envelope(shift.connector);
   }
 
-  /** Call just before these events are saved. Throws if Kafka cannot tell what a rival has saved. */
+  /**
+   * Call just before these events are saved. Throws if Kafka cannot tell what a rival has saved.
+   */
   void withdrawOutdated(SourceBatch batch, int from, int to) {
     List<RivalHistory> rivals = from < to && table.key().isPresent() ? rivals() : List.of();
     if (rivals.isEmpty()) {
