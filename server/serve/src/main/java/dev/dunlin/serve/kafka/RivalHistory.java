@@ -188,7 +188,7 @@ final class RivalHistory {
   private static boolean isEarlier(Moment moment, Moment other) {
     TransactionMark mark = moment.mark();
     TransactionMark otherMark = other.mark();
-    return mark == null || otherMark == null
+    return (mark == null || otherMark == null)
         ? moment.recordMillis() < other.recordMillis()
         : mark.precedes(otherMark);
   }
@@ -286,14 +286,18 @@ final class RivalHistory {
           break;
         }
         truncates |= read(record, (changed, _) -> hashes.add(hashOf(changed)));
-        latest = mark == null || (latest != null && mark.precedes(latest)) ? latest : mark;
+        if (mark != null && (latest == null || !mark.precedes(latest))) {
+          latest = mark;
+        }
         end = record.offset() + 1;
       }
       hashCount += count;
       if (count > 0) {
         stretches.add(
             new Stretch(
-                from, end, truncates || hashCount > HASHES_MAX ? null : hashes.build().toArray()));
+                from,
+                end,
+                (truncates || hashCount > HASHES_MAX) ? null : hashes.build().toArray()));
       }
     }
   }
@@ -309,26 +313,24 @@ final class RivalHistory {
         }
         boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
         if (hasOldKey) {
-          out.accept(keyOf(event.before, spelling, record), false);
+          out.accept(keyOf(event.before, spelling), false);
         }
         if (!event.after.isEmpty()) {
-          out.accept(keyOf(event.after, spelling, record), true);
+          out.accept(keyOf(event.after, spelling), true);
         }
         if (hasOldKey || !event.op().equals("d")) {
           return false;
         }
       }
       key.clear();
-      out.accept(
-          keyOf(key, keyEnvelope.open(Decoder.requireKey(record), key::read), record), false);
+      out.accept(keyOf(key, keyEnvelope.open(Decoder.requireKey(record), key::read)), false);
     } catch (SqlException _) {
       // It is among the rival's rejects.
     }
     return false;
   }
 
-  private List<@Nullable Object> keyOf(
-      JsonRow given, JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
+  private List<@Nullable Object> keyOf(JsonRow given, JsonRow.Spelling spelling) {
     List<@Nullable Object> cells = new ArrayList<>();
     table.primaryKey().forEach(c -> cells.add(rows.cell(given, c, spelling)));
     return cells;

@@ -88,7 +88,7 @@ record TransactionMark(
       return precedes(other);
     }
     return !id.isEmpty()
-        || (lsn > 0 && other.lsn > 0 ? lsn < other.lsn : commitMillis < other.commitMillis);
+        || ((lsn > 0 && other.lsn > 0) ? lsn < other.lsn : commitMillis < other.commitMillis);
   }
 
   /** Whether it is of a transaction, and has a place in the WAL. */
