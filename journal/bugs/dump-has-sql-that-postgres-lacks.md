@@ -1,13 +1,16 @@
-# A dump had SQL that PostgreSQL lacks
+# A dump has SQL that PostgreSQL lacks
 
 **Found by** a model that checked [the first fix to dumps](dump-means-something-else.md).
 
 **How it showed.** `pg_dump` succeeded, and PostgreSQL refused its `TUMBLE`, `ASOF JOIN`, `QUALIFY`, `approx_count_distinct`, or an index on `at::date`.
 
-**Cause.** Each text was checked only by Dunlin's own binder.
+**Cause.** PostgreSQL has none of these.
 
-**Fix.** `PostgresGaps` looks for Dunlin's own syntax and functions, and for terms of an index that PostgreSQL does not call immutable. The dump then fails with `0A000`. So does one of a table with a revision or a retention.
+**What failed.** The dump was made to fail with `0A000` at such a definition, and at a table with a revision or a retention. That [broke dumps that had worked](schema-dump-fails.md), and made none load. It was undone.
 
-**Test.** `DumpTest`, and the known issue's script, which now passes. `aWindowedViewNamesItsTablesSchema` expected `TUMBLE` in a dump. Its successor expects the refusal, with the same text in it.
+**Test.** `dump_has_sql_that_postgres_lacks`, which is expected to fail.
 
-**Cost.** A dump that was only read, and never loaded, now fails at these too. A subquery with no alias is still written, though PostgreSQL takes it only from 16 on.
+## What is left
+
+All of it. A retention or a revision has no form in PostgreSQL, and to leave one out would change what the table does with no sign. Windows and `QUALIFY` could be written as subqueries, which is untried.
+A subquery with no alias is also written as it is, though PostgreSQL takes it only from 16 on.

@@ -13,6 +13,6 @@ Refusing every dump with a function was rejected, since most can be stated exact
 
 **Test.** `DumpTest.aDumpHasFunctionsAndGrants` loads them into PostgreSQL.
 
-**Cost.** A dump fails at a function that calls another in its `RETURN`, or depends on another zone. Loading one needs its users, or `--no-acl`.
+**Cost.** A dump fails at a function that calls another in its `RETURN`, or depends on another zone. Loading one needs its users, or `--no-acl`. Such dumps [no longer fail](schema-dump-fails.md).
 
 **What is left.** The catalog names one owner for everything, so a real owner only gets a grant. As in `dunlin.grants`, only an administrator sees the grants of others.

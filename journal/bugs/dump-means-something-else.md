@@ -15,4 +15,4 @@ A view whose inputs were renamed or have gained columns reads them through subqu
 
 **Test.** `DumpTest` loads dumps into PostgreSQL, and was seen to fail.
 
-**Cost.** Some dumps that were right now fail, such as of a check with a cast to `varchar(2)`. [Functions and grants](dump-leaves-out-functions-and-grants.md) came later. Dunlin still cannot load a dump.
+**Cost.** Some dumps that were right now fail, such as of a check with a cast to `varchar(2)`. [Functions and grants](dump-leaves-out-functions-and-grants.md) came later. Dunlin still cannot load a dump. The refusals were [later replaced by a mark](schema-dump-fails.md).

@@ -11,4 +11,4 @@ Writing the index with `AT TIME ZONE` was rejected, since it would leave every o
 
 **Test.** `DumpTest.aDumpOfRowsNeedsNoDefinition`, and the known issue's script, which now passes.
 
-**Cost.** A session with an empty search path sees that check in `pg_constraint`, and binds each index when it reads `pg_class`.
+**Cost.** A session with an empty search path sees that check in `pg_constraint`, and binds each index when it reads `pg_class`. That check [has gone since](schema-dump-fails.md), with the refusal.

@@ -11,6 +11,7 @@ import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.Zoned;
 import dev.dunlin.expr.function.PlanFunctions;
 import dev.dunlin.expr.value.Types;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Readers;
@@ -18,9 +19,13 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Relation.PlainView;
 import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.sql.grammar.SqlParser.JoinContext;
+import dev.dunlin.sql.grammar.SqlParser.KeywordValueContext;
+import dev.dunlin.sql.grammar.SqlParser.QuotedContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Block;
 import dev.dunlin.sql.query.DerivedTable;
+import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Named;
 import dev.dunlin.sql.query.Parameters;
 import dev.dunlin.sql.query.PlainViews;
@@ -31,8 +36,10 @@ import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.QualifiedText;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -40,15 +47,18 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * Gives definitions as a dump needs them: as SQL that means the same in UTC, with today's names and
- * no search path. Each text is bound again to check that. If none passes, it throws {@code 0A000}.
+ * no search path. Each text is bound again to check that. If none passes, it is {@linkplain
+ * #isMarked marked}, so that PostgreSQL refuses it. What PostgreSQL lacks needs no mark for that.
  *
  * @param context that of a session with no search path
  */
 public record PortableSql(BindContext context) {
   private static final String UNUSED_NAME = "\"dunlin tries a definition\"";
+  private static final String MARK = "ONLY IN DUNLIN";
 
   public String defaultOf(Relation.Table table, int column) {
     Field field = table.fields().get(column);
@@ -56,7 +66,6 @@ public record PortableSql(BindContext context) {
         SessionZone.within(ZoneOffset.UTC, () -> inWritersZone(table.defaults().get(column)));
     Expr written = unfitted(value, field.type());
     return firstExact(
-        "the default of " + table.name() + "." + field.name(),
         typed -> writer(table, typed).of(written),
         text ->
             tableWith(declared(field) + " DEFAULT (" + text + ")")
@@ -76,7 +85,6 @@ public record PortableSql(BindContext context) {
                     ? new Expr.Input(live.indexOf(table.fields().get(input.index())), input.type())
                     : leaf);
     return firstExact(
-        "the constraint " + check.name(),
         typed -> writer(table, typed).of(check.condition()),
         text ->
             tableWith(columns + ", CHECK (" + text + ")").options().checks().stream()
@@ -86,38 +94,40 @@ public record PortableSql(BindContext context) {
   /** {@code statement} gives the CREATE INDEX, with or without casts on its literals. */
   public String index(Relation index, Function<Boolean, String> statement) {
     Index made = Index.of(index).orElseThrow();
-    if (Stream.concat(made.terms().stream(), made.predicate().stream())
-        .anyMatch(PostgresGaps::isMutable)) {
-      throw refusal("the index " + index.name(), "In PostgreSQL its terms depend on settings.");
+    if (made.predicate().isEmpty()
+        && made.terms().stream().allMatch(Expr.Input.class::isInstance)) {
+      return statement.apply(false);
     }
-    return firstExact(
-        "the index " + index.name(),
-        statement,
-        text -> Index.of(created(text)).equals(Index.of(index)));
+    return firstExact(statement, text -> Index.of(created(text)).equals(Index.of(index)));
   }
 
   /** {@code sql} is the own text of a view or a function, with schemas before its names. */
   public String query(Relation view, String sql) {
-    Optional<PlainView> function = SqlFunction.of(view).map(SqlFunction::view);
-    String what = (function.isPresent() ? "the function " : "the view ") + view.name();
-    Optional<String> gap = PostgresGaps.in(sql);
-    if (gap.isPresent()) {
-      throw refusal(what, "PostgreSQL has no " + gap.get() + ".");
+    if (Trees.getDescendants(StatementParser.parse(Tokens.of(sql))).stream()
+        .anyMatch(node -> node instanceof JoinContext join && join.ASOF() != null)) {
+      return marked("PostgreSQL may take ASOF for an alias.", sql);
     }
-    if (function.isPresent() && function.get().traits().isQuoted()) {
+    Optional<SqlFunction> function = SqlFunction.of(view);
+    if (function.isPresent() && function.get().view().traits().isQuoted()) {
       // Each call reads it afresh, there as here.
-      return function.get().sql();
+      return function.get().view().sql();
     }
+    return ifPermitted(
+        sql,
+        () ->
+            unlessRefused(() -> Optional.of(checked(view, sql)))
+                .map(text -> function.map(each -> typed(text, each)).orElse(text))
+                .orElseGet(() -> marked("Its text cannot be checked.", sql)));
+  }
+
+  private String checked(Relation view, String sql) {
     List<PlainView.Input> inputs = Readers.inputsOf(view);
-    if (inputs.stream()
-        .flatMap(input -> context.catalog().find(input.name()).stream())
-        .anyMatch(input -> input.kind() == Relation.Kind.FUNCTION)) {
-      throw refusal(what, "It calls a user's function.");
-    }
     DerivedTable meant = rowsOf(view);
     String own = view instanceof PlainView plain ? plain.sql() : ((Relation.View) view).sql();
     if (!meant.equals(rowsOf(inUtc(view, own, inputs)))) {
-      throw refusal(what, "It depends on its time zone.");
+      ZoneId zone =
+          view instanceof PlainView plain ? plain.zone() : ((Relation.View) view).text().zone();
+      return marked("It computes in the time zone " + Zones.name(zone) + ".", sql);
     }
     return unlessRefused(
             () -> named(view, sql, found -> meant.equals(rowsOf(inUtc(view, sql, found)))))
@@ -126,8 +136,53 @@ public record PortableSql(BindContext context) {
                 QualifiedText.withSubqueries(
                         own, name -> Readers.inputNamed(name, inputs).map(this::asWritten))
                     .flatMap(text -> named(view, text, _ -> true))))
-        .orElseThrow(
-            () -> refusal(what, "Its text would not find the same relations and columns."));
+        .orElseGet(() -> marked("Its text would not find the same relations and columns.", sql));
+  }
+
+  /** Whether it reads a column that only a grouped primary key decides. */
+  public boolean needsPrimaryKeys(Relation view) {
+    String sql = view instanceof PlainView plain ? plain.sql() : ((Relation.View) view).sql();
+    if (!sql.toLowerCase(Locale.ROOT).contains("group")) {
+      return false;
+    }
+    Binding binding = binding();
+    try {
+      var _ = rowsOf(view, binding);
+    } catch (SqlException _) {
+      // Whoever asks for its text is told.
+      return false;
+    }
+    return binding.hasGroupedByKey();
+  }
+
+  /**
+   * A function's body. PostgreSQL takes a bare string or NULL there for a text, unless it is cast.
+   */
+  public static String typed(String body, SqlFunction function) {
+    if (isMarked(body) || function.result().equals(Type.TEXT)) {
+      return body;
+    }
+    return unlessRefused(() -> Optional.ofNullable(StatementParser.parse(Tokens.of(body)).query()))
+        .flatMap(UserFunctions::loneValue)
+        .filter(value ->
+            ExpressionBinder.bare(value) instanceof QuotedContext
+                || (ExpressionBinder.bare(value) instanceof KeywordValueContext word
+                    && word.NULL() != null))
+        .map(value ->
+            "SELECT %s::%s"
+                .formatted(
+                    Tokens.text(value.getStart(), value.getStop()),
+                    Types.fullName(function.result())))
+        .orElse(body);
+  }
+
+  /** Whether it starts with words that are a syntax error wherever they stand. */
+  public static boolean isMarked(String text) {
+    return text.strip().startsWith(MARK);
+  }
+
+  private static String marked(String why, String text) {
+    return "%s /* %s */ %s".formatted(MARK, why, text);
   }
 
   public static ExprSql writer(Relation table, boolean typesLiterals) {
@@ -186,13 +241,19 @@ public record PortableSql(BindContext context) {
   }
 
   private DerivedTable rowsOf(Relation view) {
-    Binding binding = binding();
+    return rowsOf(view, binding());
+  }
+
+  private static DerivedTable rowsOf(Relation view, Binding binding) {
+    if (view instanceof Relation.View) {
+      binding.beginStandingQuery();
+    }
     return SessionZone.within(
         ZoneOffset.UTC,
         () ->
             view instanceof PlainView plain
                 ? binding.plainViews().bindAgain(plain)
-                : new Replacement(binding).rowsOf(view));
+                : binding.plainViews().bindAgain((Relation.View) view));
   }
 
   private static Relation inUtc(Relation view, String sql, List<PlainView.Input> inputs) {
@@ -233,17 +294,31 @@ public record PortableSql(BindContext context) {
     return call.function().endsWith("_in_zone") ? Zoned.madeAgain(made) : made;
   }
 
-  private static String firstExact(
-      String what, Function<Boolean, String> writing, Predicate<String> isExact) {
-    return Stream.of(false, true)
-        .map(writing)
-        .flatMap(text -> unlessRefused(() -> Optional.of(text).filter(isExact)).stream())
-        .findFirst()
-        .orElseThrow(
-            () -> refusal(what, "It has no exact form in SQL: " + writing.apply(false) + "."));
+  private static String firstExact(Function<Boolean, String> writing, Predicate<String> isExact) {
+    String plain = writing.apply(false);
+    return ifPermitted(
+        plain,
+        () ->
+            Stream.of(false, true)
+                .map(writing)
+                .flatMap(text -> unlessRefused(() -> Optional.of(text).filter(isExact)).stream())
+                .findFirst()
+                .orElseGet(() -> marked("It has no exact form in SQL.", plain)));
   }
 
-  private static Optional<String> unlessRefused(Supplier<Optional<String>> attempt) {
+  /** A user may see a definition, and lack the rights to bind it. */
+  private static String ifPermitted(String unchecked, Supplier<String> checking) {
+    try {
+      return checking.get();
+    } catch (SqlException error) {
+      if (!error.state().equals(SqlState.PERMISSION_DENIED)) {
+        throw error;
+      }
+      return marked("This user lacks the rights to check it. Dump as an administrator.", unchecked);
+    }
+  }
+
+  private static <T> Optional<T> unlessRefused(Supplier<Optional<T>> attempt) {
     try {
       return SessionZone.within(ZoneOffset.UTC, attempt);
     } catch (SqlException error) {
@@ -255,20 +330,11 @@ public record PortableSql(BindContext context) {
     }
   }
 
-  public static SqlException refusal(String what, String why) {
-    return SqlException.notSupported("a dump of " + what)
-        .withDetail(why + " Leave it out, or use dunlin backup.");
-  }
-
   private Relation.Table tableWith(String elements) {
     return (Relation.Table) created("CREATE TABLE public.%s (%s)".formatted(UNUSED_NAME, elements));
   }
 
   private Relation created(String statement) {
-    Optional<String> gap = PostgresGaps.in(statement);
-    if (gap.isPresent()) {
-      throw SqlException.notSupported(gap.get());
-    }
     return ((Definition.Create)
             Definitions.bind(Sql.parse(statement).getFirst().tree().definition(), binding()))
         .relation();

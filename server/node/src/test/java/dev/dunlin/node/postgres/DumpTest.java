@@ -5,6 +5,7 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.testkit.PostgresServer;
+import java.io.Writer;
 import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -12,9 +13,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What {@code pg_dump} writes means the same in PostgreSQL, or the dump fails. */
+/** What {@code pg_dump} writes means the same in PostgreSQL, or PostgreSQL refuses it. */
 class DumpTest {
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
 
@@ -43,6 +45,9 @@ class DumpTest {
         "CREATE VIEW v AS SELECT id, at < now() + interval '900 years' AS past FROM pay ORDER BY net",
         "CREATE VIEW v AS SELECT pay.net, p.gross FROM pay, s.pay p; ALTER TABLE pay RENAME net TO old; ALTER TABLE pay RENAME gross TO net",
         "CREATE MATERIALIZED VIEW v AS TABLE pay; ALTER TABLE pay ADD fee INT",
+        "CREATE MATERIALIZED VIEW m AS SELECT net FROM pay GROUP BY id; CREATE VIEW w AS SELECT gross FROM pay GROUP BY id; CREATE VIEW v AS TABLE w",
+        "CREATE FUNCTION z(n INT) RETURNS INT RETURN n / 10; CREATE FUNCTION y(n INT) RETURNS INT AS 'SELECT n + 1' LANGUAGE SQL; CREATE FUNCTION a(k INT) RETURNS INT RETURN (SELECT z(net) FROM pay WHERE id = k GROUP BY id); CREATE VIEW v AS SELECT a(id), s.z(y(net)) FROM pay",
+        "CREATE FUNCTION d() RETURNS DATE RETURN ('2020-01-01'); CREATE FUNCTION n() RETURNS INT RETURN NULL; CREATE FUNCTION q() RETURNS INT AS 'SELECT ''1''' LANGUAGE SQL; CREATE VIEW v AS SELECT d(), n(), q()",
         "ALTER TABLE pay RENAME TO t; CREATE VIEW v AS SELECT t.id FROM t; ALTER TABLE t RENAME TO pay; CREATE TABLE t (id INT)",
         "ALTER TABLE pay ADD tags VARCHAR(3)[] DEFAULT '{a,b}'; CREATE VIEW v AS SELECT tags[2] FROM pay",
         "CREATE TABLE t (id INT, gone INT, d DATE DEFAULT '2027-01-01' CHECK (d - 1 < d + interval '1 day' AND - -id > -1)); ALTER TABLE t DROP gone; CREATE VIEW v AS TABLE t",
@@ -55,7 +60,7 @@ class DumpTest {
     define(definitions);
     try (Connection postgres = PostgresServer.shared().connect()) {
       loadInto(postgres);
-      if (definitions.contains("MATERIALIZED")) {
+      if (definitions.contains("MATERIALIZED VIEW v")) {
         run(postgres, "REFRESH MATERIALIZED VIEW s.v");
       }
       for (String query :
@@ -75,37 +80,49 @@ class DumpTest {
         "CREATE VIEW v WITH (timezone = 'Europe/Paris') AS SELECT at::date FROM pay",
         "SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW v AS SELECT id FROM pay WHERE at > '2027-01-01'",
         "SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE t (at TIMESTAMPTZ CHECK (at::date > '2027-01-01'))",
-        "CREATE VIEW v AS SELECT id FROM pay QUALIFY row_number() OVER (ORDER BY id) = 1",
-        "CREATE FUNCTION n() RETURNS BIGINT RETURN (SELECT approx_count_distinct(id) FROM pay)",
-        "CREATE FUNCTION fee(n INT) RETURNS INT RETURN n / 10; CREATE VIEW v AS SELECT s.fee(net) FROM pay"
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE FUNCTION f() RETURNS TIMESTAMPTZ RETURN '2027-01-01'::timestamptz",
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE INDEX ON pay ((at::date))",
+        "CREATE TABLE t (k INT, z TIMESTAMPTZ); CREATE VIEW v AS SELECT net FROM pay ASOF JOIN t ON id = k AND at >= z"
       })
-  void whatNoSqlWouldSayFailsOnlyTheDumpsThatHaveIt(String definitions) throws Exception {
+  void whatPostgresWouldReadOtherwiseIsMarked(String definitions) throws Exception {
     define(definitions);
-    assertThat(errorsOf(dump("--schema-only").start())).contains("a dump of", "not supported");
-    assertThat(errorsOf(dump("--table=s.pay").start())).isEmpty();
-  }
-
-  @Test
-  void aWindowedViewIsRefusedAndItsTextNamesItsTablesSchema() throws Exception {
-    define(
-        "CREATE VIEW v AS SELECT window_start, count(*) FROM TUMBLE(pay, at, interval '1 hour') GROUP BY 1");
-    assertThat(errorsOf(dump("--schema-only").start())).contains("a dump of", "TUMBLE(s.pay,");
+    assertThat(refusedDump()).contains("ONLY IN DUNLIN /*");
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE INDEX ON pay ((at::date))",
-        "SET TIME ZONE 'Asia/Tokyo'; CREATE INDEX ON pay ((at::date))",
-        "CREATE MATERIALIZED VIEW v AS TABLE pay; CREATE INDEX ON v (concat(id, net))",
-        "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL) WITH (revision = 'n')"
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CREATE VIEW v AS SELECT window_start, count(*) FROM TUMBLE(pay, at, interval '1 hour') GROUP BY 1 | TUMBLE(s.pay,",
+        "CREATE VIEW v AS SELECT id FROM pay QUALIFY row_number() OVER (ORDER BY id) = 1 | s.pay QUALIFY",
+        "CREATE FUNCTION n() RETURNS BIGINT RETURN (SELECT approx_count_distinct(id) FROM pay) | approx_count_distinct(id) FROM s.pay",
+        "CREATE INDEX ON pay ((at::date)) | ON s.pay USING",
+        "CREATE MATERIALIZED VIEW v AS TABLE pay; CREATE INDEX ON v (concat(id, net)) | concat(id, net)",
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL) WITH (revision = 'n') | revision=n",
+        "CREATE TABLE t (at TIMESTAMPTZ NOT NULL) WITH (event_time = 'at', retention = '1 day') | retention="
       })
-  void aDumpOfRowsNeedsNoDefinition(String definitions) throws Exception {
+  void whatPostgresLacksIsDumpedAsItIs(String definitions, String text) throws Exception {
     define(definitions);
-    assertThat(errorsOf(dump("--schema-only").start())).contains("a dump of", "not supported");
-    ProcessBuilder rows = dump("--data-only");
-    rows.command().add(definitions.contains("revision") ? "--table=s.t" : "--schema=s");
-    assertThat(errorsOf(rows.start())).isEmpty();
+    assertThat(refusedDump()).contains(text).doesNotContain("ONLY IN DUNLIN");
+  }
+
+  @Test
+  void aReaderCanDumpWhatSheCannotCheck() throws Exception {
+    define(
+        """
+        CREATE USER dumper; GRANT USAGE ON SCHEMA s TO dumper; CREATE VIEW v AS TABLE pay;
+        GRANT SELECT ON v TO dumper; CREATE FUNCTION n() RETURNS BIGINT RETURN (SELECT count(*) FROM dunlin.nodes)\
+        """);
+    ProcessBuilder dump = dump("--schema-only");
+    dump.command().add("--username=dumper");
+    assertThat(textOf(dump)).contains("CREATE VIEW s.v", "lacks the rights");
+  }
+
+  @Test
+  void aDumpOfRowsNeedsNoDefinition() throws Exception {
+    define("SET TIME ZONE 'Asia/Tokyo'; CREATE INDEX ON pay ((at::date))");
+    assertThat(errorsOf(dump("--data-only").start())).isEmpty();
   }
 
   @Test
@@ -155,10 +172,35 @@ class DumpTest {
         .containsExactly("t_id_seq");
   }
 
-  private void loadInto(Connection postgres) throws Exception {
+  /** The text of a dump that succeeds, and that PostgreSQL does not load. */
+  private static String refusedDump() throws Exception {
+    String text = textOf(dump("--schema-only"));
+    try (Connection postgres = PostgresServer.shared().connect()) {
+      Process load = loader(postgres).start();
+      try (Writer in = load.outputWriter()) {
+        in.write(text);
+      }
+      assertThat(errorsOf(load)).contains("ERROR");
+    }
+    return text;
+  }
+
+  private static String textOf(ProcessBuilder command) throws Exception {
+    Process dump = command.start();
+    String text = dump.inputReader().readAllAsString();
+    assertThat(errorsOf(dump)).isEmpty();
+    return text;
+  }
+
+  private static ProcessBuilder loader(Connection postgres) throws Exception {
     ProcessBuilder load = new ProcessBuilder("psql", "-X", "-q", "-v", "ON_ERROR_STOP=1");
     load.environment().putAll(PostgresServer.shared().environment(postgres));
-    for (Process each : ProcessBuilder.startPipeline(List.of(dump("--schema-only"), load))) {
+    return load;
+  }
+
+  private void loadInto(Connection postgres) throws Exception {
+    for (Process each :
+        ProcessBuilder.startPipeline(List.of(dump("--schema-only"), loader(postgres)))) {
       assertThat(errorsOf(each)).isEmpty();
     }
     run(db, ROW);

@@ -1,12 +1,13 @@
 package dev.dunlin.serve.system;
 
 import static dev.dunlin.sql.inspect.SystemCatalog.Routine.strict;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.value.Types;
-import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.Sort;
 import dev.dunlin.sql.inspect.SystemCatalog.Routine;
@@ -51,21 +52,14 @@ record DumpedFunctions(PostgresCatalog of) {
               "proargtypes",
               parameters.stream().map(each -> (long) PgType.oidOf(each.type())).toList())
           .set("prorettype", PgType.oidOf(function.result()))
-          .set("prosrc", function.view().sql());
+          .set("prosrc", PortableSql.typed(function.view().sql(), function));
     }
   }
 
   void fillDependencies(CatalogRows rows) {
     for (SqlFunction function : all()) {
-      Readers.inputsOf(function.view()).stream()
-          .flatMap(input -> of.catalog().find(input.name()).stream())
-          .forEach(input ->
-              rows.add()
-                  .set("classid", References.systemOid("pg_proc"))
-                  .set("objid", Describing.oid(function.view()))
-                  .set("refclassid", References.systemOid("pg_class"))
-                  .set("refobjid", Describing.oid(input))
-                  .set("deptype", "n"));
+      new PgDescriptions(of)
+          .addInputs(function.view(), "pg_proc", Describing.oid(function.view()), rows);
     }
   }
 
@@ -103,8 +97,10 @@ record DumpedFunctions(PostgresCatalog of) {
 
   /** A quoted body is only checked, since a dump takes that from {@code prosrc}. */
   private @Nullable String boundBody(SqlFunction function) {
-    String query = of.names().definition(function.view(), of.dump());
-    return function.view().traits().isQuoted() ? null : "BEGIN ATOMIC" + query + " END";
+    String query = requireNonNull(of.names().definition(function.view(), of.dump()));
+    return function.view().traits().isQuoted() && !PortableSql.isMarked(query)
+        ? null
+        : "BEGIN ATOMIC" + query + " END";
   }
 
   private List<SqlFunction> all() {

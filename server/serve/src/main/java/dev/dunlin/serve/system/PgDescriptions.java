@@ -64,19 +64,37 @@ record PgDescriptions(PostgresCatalog of) {
     SequenceListing.allOf(of.catalog()).forEach(sequence -> sequence.addOwnerTo(rows));
     new DumpedFunctions(of).fillDependencies(rows);
     for (Relation view : views()) {
-      depends(view, view, "i", rows);
-      Readers.inputsOf(view).stream()
-          .flatMap(input -> of.catalog().find(input.name()).stream())
-          .forEach(input -> depends(view, input, "n", rows));
+      depends("pg_rewrite", ruleOid(view), "pg_class", Describing.oid(view), "i", rows);
+      addInputs(view, "pg_rewrite", ruleOid(view), rows);
     }
   }
 
-  private static void depends(Relation view, Relation on, String how, CatalogRows rows) {
+  /** What a view's rule or a function depends on. A dump writes those first. */
+  void addInputs(Relation reader, String catalog, long oid, CatalogRows rows) {
+    boolean needsKeys = of.dump().filter(dump -> dump.needsPrimaryKeys(reader)).isPresent();
+    for (Relation.PlainView.Input named : Readers.inputsOf(reader)) {
+      Relation input = of.withIndexes().find(named.name()).orElse(null);
+      if (input == null) {
+        continue;
+      }
+      if (input.kind() != Relation.Kind.FUNCTION) {
+        depends(catalog, oid, "pg_class", Describing.oid(input), "n", rows);
+      } else if (of.dump().isPresent()) {
+        depends(catalog, oid, "pg_proc", Describing.oid(input), "n", rows);
+      }
+      if (needsKeys && Describing.hasPrimaryKey(input)) {
+        depends(catalog, oid, "pg_constraint", Describing.constraintOid(input), "n", rows);
+      }
+    }
+  }
+
+  private static void depends(
+      String catalog, long oid, String otherCatalog, long other, String how, CatalogRows rows) {
     rows.add()
-        .set("classid", References.systemOid("pg_rewrite"))
-        .set("objid", ruleOid(view))
-        .set("refclassid", References.systemOid("pg_class"))
-        .set("refobjid", Describing.oid(on))
+        .set("classid", References.systemOid(catalog))
+        .set("objid", oid)
+        .set("refclassid", References.systemOid(otherCatalog))
+        .set("refobjid", other)
         .set("deptype", how);
   }
 

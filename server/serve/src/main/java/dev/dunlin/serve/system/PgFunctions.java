@@ -202,10 +202,6 @@ record PgFunctions(PostgresCatalog of) {
   }
 
   private @Nullable String viewDefinition(Relation view) {
-    Optional<SqlException> refusal = of.dumpRefusal(view, of.indexes());
-    if (refusal.isPresent()) {
-      throw refusal.get();
-    }
     return of.names().definition(view, of.dump());
   }
 
@@ -236,8 +232,7 @@ record PgFunctions(PostgresCatalog of) {
                 .flatMap(of::index)
                 .map(index ->
                     of.dump()
-                        .filter(_ ->
-                            column <= 0 && of.dumpRefusal(index.on(), List.of(index)).isEmpty())
+                        .filter(_ -> column <= 0)
                         .map(exact -> index.exactStatement(exact, of.names()))
                         .orElseGet(() -> index.definition(column, of.names()))))
         .orElse(null);

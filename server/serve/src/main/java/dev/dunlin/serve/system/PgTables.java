@@ -173,7 +173,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
               "relhasindex",
               Describing.hasPrimaryKey(relation)
                   || indexes.stream().anyMatch(index -> index.on().id().equals(relation.id())))
-          .set("relchecks", of.checksOf(relation, indexes).size())
+          .set("relchecks", Describing.checks(relation).size())
           .set("relacl", new DumpedGrants(of).onRelation(relation))
           .set("reloptions", options.isEmpty() ? null : options);
     }

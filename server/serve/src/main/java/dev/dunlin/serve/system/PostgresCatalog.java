@@ -1,8 +1,6 @@
 package dev.dunlin.serve.system;
 
 import dev.dunlin.core.Field;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Catalog;
@@ -164,9 +162,8 @@ public final class PostgresCatalog implements SystemCatalog {
   Map<Long, Check> checks() {
     if (checks == null) {
       checks = new LinkedHashMap<>();
-      List<IndexListing> indexes = indexes();
       for (Relation table : catalog().relations()) {
-        for (Check check : checksOf(table, indexes)) {
+        for (Check check : checksOf(table)) {
           checks.put((long) Integer.MAX_VALUE - checks.size(), check);
         }
       }
@@ -174,11 +171,7 @@ public final class PostgresCatalog implements SystemCatalog {
     return checks;
   }
 
-  /**
-   * pg_dump reads a table's options and indexes even for a dump of rows, but its checks only if it
-   * writes definitions. So it meets a {@link #dumpRefusal} as one more check.
-   */
-  List<Check> checksOf(Relation table, List<IndexListing> indexes) {
+  private List<Check> checksOf(Relation table) {
     List<Check> found = new ArrayList<>();
     for (TableOptions.Check rule : Describing.checks(table)) {
       Supplier<String> condition =
@@ -188,46 +181,7 @@ public final class PostgresCatalog implements SystemCatalog {
                   .orElseGet(() -> PortableSql.writer(table, false).of(rule.condition()));
       found.add(new Check(table, rule.name(), condition));
     }
-    if (table instanceof Relation.Table) {
-      dumpRefusal(table, indexes)
-          .ifPresent(refusal ->
-              found.add(
-                  new Check(
-                      table,
-                      "cannot be dumped",
-                      () -> {
-                        throw refusal;
-                      })));
-    }
     return found;
-  }
-
-  /** Why a dump cannot state a relation's options, or those of these indexes that are on it. */
-  Optional<SqlException> dumpRefusal(Relation relation, List<IndexListing> indexes) {
-    Optional<PortableSql> dump = dump();
-    if (dump.isEmpty()) {
-      return Optional.empty();
-    }
-    List<String> options = Describing.options(relation);
-    if (!options.isEmpty()) {
-      return Optional.of(
-          PortableSql.refusal(
-              "the table " + relation.name(),
-              "PostgreSQL has no option " + options.getFirst() + "."));
-    }
-    try {
-      for (IndexListing index : indexes) {
-        if (index.on().id().equals(relation.id())) {
-          var _ = index.exactStatement(dump.get(), names());
-        }
-      }
-      return Optional.empty();
-    } catch (SqlException error) {
-      if (!List.of(SqlState.NOT_SUPPORTED, SqlState.PERMISSION_DENIED).contains(error.state())) {
-        throw error;
-      }
-      return Optional.of(error);
-    }
   }
 
   Backends backends() {

@@ -48,6 +48,7 @@ public final class Binding {
   private int depth;
   private boolean hasReadSession;
   private boolean isStanding;
+  private boolean hasGroupedByKey;
   private boolean readsOneVersion;
 
   public Binding(BindContext context, Parameters parameters) {
@@ -72,6 +73,15 @@ public final class Binding {
 
   public SearchPath searchPath() {
     return new SearchPath(context.searchPath(), catalog);
+  }
+
+  /** Whether a grouped query has read a column that only its table's primary key decides. */
+  public boolean hasGroupedByKey() {
+    return hasGroupedByKey;
+  }
+
+  void noteGroupedByKey() {
+    hasGroupedByKey = true;
   }
 
   public Symbols symbols() {

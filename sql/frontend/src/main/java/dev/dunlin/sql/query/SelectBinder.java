@@ -353,11 +353,16 @@ final class SelectBinder {
     read.stream()
         .filter(value -> !keys.contains(value))
         .forEach(value -> symbols.addAll(Symbols.in(value)));
-    return from.ranges().stream()
-        .filter(range -> !range.primaryKey().isEmpty() && keys.containsAll(range.primaryKey()))
-        .flatMap(range -> Named.values(range.columns()).stream())
-        .filter(symbols::contains)
-        .toList();
+    List<Expr> decided =
+        from.ranges().stream()
+            .filter(range -> !range.primaryKey().isEmpty() && keys.containsAll(range.primaryKey()))
+            .flatMap(range -> Named.values(range.columns()).stream())
+            .filter(symbols::contains)
+            .toList();
+    if (!keys.containsAll(decided)) {
+      binding.noteGroupedByKey();
+    }
+    return decided;
   }
 
   private Flow distinct(Flow flow, Correlation correlation) {

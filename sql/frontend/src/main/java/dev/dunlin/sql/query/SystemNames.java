@@ -16,16 +16,7 @@ public final class SystemNames {
   private static final Set<String> FUNCTIONS = read("postgres-functions.txt");
   private static final Set<String> RELATIONS = read("postgres-relations.txt");
 
-  /** PostgreSQL's grammar has these, and not its catalog. */
-  private static final Set<String> KEYWORDS =
-      Set.of("coalesce", "greatest", "grouping", "least", "nullif", "row");
-
   private SystemNames() {}
-
-  /** Whether PostgreSQL has a function of this name. */
-  public static boolean isOfPostgres(String name) {
-    return FUNCTIONS.contains(name) || KEYWORDS.contains(name);
-  }
 
   public static boolean isFunction(String name) {
     return FUNCTIONS.contains(name) || Calls.isBuiltIn(name);

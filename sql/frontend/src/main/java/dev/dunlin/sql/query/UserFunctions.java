@@ -144,7 +144,7 @@ public record UserFunctions(Binding binding) {
   }
 
   /** The value of a query that is only {@code SELECT value}. */
-  private static Optional<ExpressionContext> loneValue(QueryContext query) {
+  public static Optional<ExpressionContext> loneValue(QueryContext query) {
     return query.ordered() != null
             && query.ordered().body() instanceof SelectContext select
             && select.items() != null

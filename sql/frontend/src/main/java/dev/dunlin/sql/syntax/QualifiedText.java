@@ -1,6 +1,8 @@
 package dev.dunlin.sql.syntax;
 
+import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.sql.grammar.SqlParser.CommonTableContext;
+import dev.dunlin.sql.grammar.SqlParser.FunctionNameContext;
 import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.TableFunctionContext;
@@ -9,8 +11,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -31,14 +35,26 @@ public final class QualifiedText {
     ParseTree query = StatementParser.parse(Tokens.of(sql));
     Set<String> common = commonNames(query);
     StringBuilder text = new StringBuilder(sql);
-    for (ParserRuleContext node : relationNames(query).reversed()) {
+    NavigableMap<Integer, String> schemasByStart = new TreeMap<>();
+    for (ParserRuleContext node : relationNames(query)) {
       Token name = node.getStart();
       String schema = name.equals(node.getStop()) ? schemasByName.get(Names.of(name)) : null;
       if (schema != null && !common.contains(Names.of(name))) {
-        text.insert(
-            sql.offsetByCodePoints(0, name.getStartIndex()), Names.quoteIfNeeded(schema) + ".");
+        schemasByStart.put(name.getStartIndex(), schema);
       }
     }
+    for (ParseTree node : Trees.getDescendants(query)) {
+      if (node instanceof FunctionNameContext name && name.label() == null) {
+        String schema = schemasByName.get(SqlFunction.catalogName(Names.function(name)));
+        if (schema != null) {
+          schemasByStart.put(name.getStart().getStartIndex(), schema);
+        }
+      }
+    }
+    schemasByStart
+        .reversed()
+        .forEach((start, schema) ->
+            text.insert(sql.offsetByCodePoints(0, start), Names.quoteIfNeeded(schema) + "."));
     return text.toString();
   }
 
