@@ -6,7 +6,7 @@
 
 **Cause.** Only an `ALTER` was checked against the quoted bodies that views call.
 
-**Fix.** A replace that adds a column gets the same check. A replace that races the creation of such a view is not covered.
+**Fix.** A replace that adds a column gets the same check. A race with the creation of such a view needs nothing more: the later of the two is bound again, as for any view over a replaced one. [Two wrong errors](replaced-function-fails-a-rival.md) showed there, and no wrong answer.
 
 **Test.** `replace_changes_a_quoted_body` among the fixed known issues.
 

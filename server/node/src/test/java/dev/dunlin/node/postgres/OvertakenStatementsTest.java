@@ -188,12 +188,26 @@ class OvertakenStatementsTest {
             """);
         String overtaken = (isTransaction ? "BEGIN; %s; COMMIT" : "%s").formatted(order.getFirst());
         try (Connection author = connectTo(changingAtADefinition(order.getLast()))) {
-          var _ = outcome(author, overtaken);
+          assertThat(outcome(author, overtaken)).isSubsetOf("0A000");
         }
         assertThat(outcome(db, "TABLE v")).as(overtaken).isIn(rows(db, query), List.of("42P01"));
         run(db, "DROP FUNCTION pick CASCADE; DROP MATERIALIZED VIEW base");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FUNCTION seven() RETURNS INT LANGUAGE SQL AS 'SELECT 7'",
+        "VIEW one AS SELECT 1 AS n"
+      })
+  void aWaitingReplaceThatNamesNoTableIsBoundAgain(String object) throws SQLException {
+    run(db, "CREATE " + object);
+    run(db, "BEGIN; CREATE OR REPLACE " + object);
+    run(other, "GRANT SELECT ON t TO PUBLIC");
+    assertThat(outcome(db, "COMMIT")).isEmpty();
+    run(db, "DROP " + object.replaceFirst(" (AS|RETURNS) .*", ""));
   }
 
   private Database changingAtADefinition(String change) {

@@ -183,7 +183,9 @@ public sealed interface Command {
                 SessionContext context =
                     new SessionContext(session, values, catalog, zone, searchPath, token);
                 Definition again = ((Statement.Define) Binder.bind(parsed, context)).definition();
-                TypedOperations.checkComputesTheSame(first, firstContext.fetched(), again, catalog);
+                // One that named no relation has no catalog, and a fetch would bind it again.
+                Catalog then = firstContext.catalogAtHand().orElse(catalog);
+                TypedOperations.checkComputesTheSame(first, then, again, catalog);
                 return again;
               });
     }
@@ -245,6 +247,8 @@ public sealed interface Command {
               (statement instanceof Statement.Select
                       || (statement instanceof Statement.CopyOut copy
                           && copy.source() instanceof Statement.Select)
+                      || (statement instanceof Statement.Define define
+                          && define.definition().definedName().isPresent())
                       || statement instanceof Statement.Write)
                   && name.equals(session.versions().nextWriteId())
                   && !followsHeld
