@@ -26,10 +26,14 @@ final class RecordArrivals {
   private static final int SAVED_ENDS_MAX = 16;
 
   // With a longer gap between the looks of two readers, or of one, the partition had no reader.
-  private static final long HANDOVER_MILLIS_MAX = 2_000;
+  static final long HANDOVER_MILLIS_MAX = 2_000;
   private static final long GAP_MILLIS_MAX = 10_000;
 
-  private record Look(long version, long clockMillis, boolean precedesGap) {}
+  private record Look(long version, long clockMillis, boolean precedesGap) {
+    Look beforeGap() {
+      return new Look(version, clockMillis, true);
+    }
+  }
 
   /** For each end that the partition has had, the last look that found it. */
   private final NavigableMap<Long, Look> past = new ConcurrentSkipListMap<>();
@@ -68,12 +72,21 @@ final class RecordArrivals {
         .collect(Collectors.joining(","));
   }
 
+  /**
+   * A {@link #textFrom} for a reader that has stalled. Its tries still look at the partition, but
+   * save nothing, so its unsaved records and all up to its next look count as in a gap.
+   */
+  static String textAfterStall(String saved) {
+    RecordArrivals arrivals = new RecordArrivals(saved, true);
+    arrivals.past.replaceAll((_, look) -> look.beforeGap());
+    return arrivals.textFrom(0);
+  }
+
   /** The partition had this end after this version was finished. */
   void note(long end, long version, long clockMillis) {
     Map.Entry<Long, Look> last = past.floorEntry(end);
-    if (marksGaps && last != null && clockMillis - last.getValue().clockMillis() > gapMillisMax) {
-      past.put(
-          last.getKey(), new Look(last.getValue().version(), last.getValue().clockMillis(), true));
+    if (last != null && clockMillis - last.getValue().clockMillis() > gapMillisMax) {
+      past.put(last.getKey(), last.getValue().beforeGap());
     }
     gapMillisMax = GAP_MILLIS_MAX;
     past.put(end, new Look(version, clockMillis, false));
@@ -93,7 +106,8 @@ final class RecordArrivals {
       return 0;
     }
     Look look = end.getValue();
-    long version = look.version() | (look.precedesGap() ? Mutation.Sourced.UNWATCHED : 0);
+    long version =
+        look.version() | (marksGaps && look.precedesGap() ? Mutation.Sourced.UNWATCHED : 0);
     return look.clockMillis() - timestampMillis < HIDDEN_MILLIS_MAX ? -version : version;
   }
 }

@@ -21,4 +21,18 @@ class RecordArrivalsTest {
     assertThat(LongStream.range(0, 3).map(offset -> third.appendedAfterVersion(offset, 0)))
         .containsExactly(10L, UNWATCHED | 11, 13L);
   }
+
+  @Test
+  void recordsThatWaitOrComeInAStallAreInAGapThoughEachTryLooks() {
+    RecordArrivals first = new RecordArrivals(null, true);
+    first.note(0, 10, 100_000);
+    first.note(1, 11, 101_000);
+    String saved = RecordArrivals.textAfterStall(first.textFrom(0));
+    RecordArrivals second = new RecordArrivals(saved, true);
+    second.note(2, 12, 102_000);
+    second.note(3, 13, 103_000);
+    assertThat(LongStream.range(0, 3).map(offset -> second.appendedAfterVersion(offset, 0)))
+        .containsExactly(UNWATCHED | 10, UNWATCHED | 11, 12L);
+    assertThat(new RecordArrivals(saved, false).appendedAfterVersion(0, 0)).isEqualTo(10);
+  }
 }
