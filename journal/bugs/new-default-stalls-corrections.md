@@ -6,8 +6,9 @@
 
 **Cause.** Only the present default counted as a value that nobody had sent.
 
-**Fix.** A source remembers its table's former defaults, and a correction keeps such a value. To keep any stored value would leave a wrong one where a producer leaves NULLs out. A source that is created later knows only the default with which a column was added, and stalls as before.
+**Fix.** A source remembers its table's former defaults, and a correction keeps such a value. To keep any stored value would leave a wrong one where a producer leaves NULLs out.
+At first a source that was created later still stalled. The catalog and its backups now keep each table's former constant defaults, in `ColumnHistory`. Computed ones are left out: a new source would keep any stored value there, for good.
 
-**Test.** `MigratedSourceTest.aCorrectionKeepsTheDefaultThatItsRowOnceGot`.
+**Test.** `MigratedSourceTest.aCorrectionKeepsTheDefaultThatItsRowOnceGot` and `aNewSourceKnowsTheConstantDefaultsFromBeforeIt`.
 
-**Cost.** One more stored option of a source.
+**Cost.** One more stored option of a source, and up to 256 defaults for each table in the catalog.

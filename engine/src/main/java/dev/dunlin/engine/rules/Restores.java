@@ -42,7 +42,7 @@ public final class Restores {
     Map<RelationId, List<ColumnHistory.Former>> formerNames = new TreeMap<>();
     for (Relation relation : relations) {
       if (relation instanceof Relation.Table) {
-        formerNames.put(relation.origin(), ColumnHistory.formerNames(relation, catalog));
+        formerNames.put(relation.origin(), ColumnHistory.forBackup(relation, catalog));
       }
       epochCatalog
           .plan()

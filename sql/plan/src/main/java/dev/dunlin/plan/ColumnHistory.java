@@ -3,6 +3,8 @@ package dev.dunlin.plan;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.connect.FormerDefaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,14 +13,20 @@ import java.util.stream.Stream;
  * A table's part of the {@link NameHistory}. Immutable.
  *
  * @param former the names that columns have lost, oldest first
+ * @param defaults the constant defaults that columns have lost, oldest first. Each has the {@link
+ *     FormerDefaults#textOf text} of one for its name
  * @param retypedAt the last epoch from which a column was dropped, or had another kind of type
  * @param reusedAt the last epoch from which a column had a name that was another's before
  */
-public record ColumnHistory(List<Former> former, long retypedAt, long reusedAt) {
-  static final ColumnHistory NONE = new ColumnHistory(List.of(), 0, 0);
+public record ColumnHistory(
+    List<Former> former, List<Former> defaults, long retypedAt, long reusedAt) {
+  static final ColumnHistory NONE = new ColumnHistory(List.of(), List.of(), 0, 0);
 
   /** Enough for a rename and a drop of every column that a table can have. */
   private static final int FORMER_MAX = 3200;
+
+  private static final int DEFAULTS_MAX = 256;
+  private static final int DEFAULT_CHARACTERS_MAX = 1000;
 
   /** A column is known by its place in the stored rows, which never changes. */
   public record Former(String name, int place) {}
@@ -34,6 +42,42 @@ public record ColumnHistory(List<Former> former, long retypedAt, long reusedAt) 
     return Stream.concat(catalog.names().columnsOf(table).former().stream(), ofShapes)
         .distinct()
         .toList();
+  }
+
+  /** A table's former names and defaults, as a backup has them. */
+  public static List<Former> forBackup(Relation table, Catalog catalog) {
+    return joined(formerNames(table, catalog), catalog.names().columnsOf(table).defaults());
+  }
+
+  /** One stored list has both. A default has the complement of its place. */
+  private static List<Former> joined(List<Former> names, List<Former> defaults) {
+    return Stream.concat(names.stream(), defaults.stream().map(ColumnHistory::complement)).toList();
+  }
+
+  static ColumnHistory ofJoined(List<Former> joined, long retypedAt, long reusedAt) {
+    return new ColumnHistory(
+        joined.stream().filter(past -> past.place() >= 0).toList(),
+        joined.stream().filter(past -> past.place() < 0).map(ColumnHistory::complement).toList(),
+        retypedAt,
+        reusedAt);
+  }
+
+  private static Former complement(Former past) {
+    return new Former(past.name(), ~past.place());
+  }
+
+  ColumnHistory withLostDefaults(Relation.Table before, Relation.Table now) {
+    Stream<Former> lost =
+        FormerDefaults.changedColumns(before, now)
+            .filter(c -> before.defaults().get(c) instanceof Expr.Literal)
+            .mapToObj(c -> new Former(FormerDefaults.textOf(before, c), c))
+            .filter(past -> past.name().length() <= DEFAULT_CHARACTERS_MAX);
+    List<Former> all = Stream.concat(defaults.stream(), lost).distinct().toList();
+    return new ColumnHistory(
+        former,
+        List.copyOf(all.subList(Math.max(0, all.size() - DEFAULTS_MAX), all.size())),
+        retypedAt,
+        reusedAt);
   }
 
   ColumnHistory after(List<Field> before, List<Field> now, long epoch) {
@@ -52,17 +96,18 @@ public record ColumnHistory(List<Former> former, long retypedAt, long reusedAt) 
                     .anyMatch(past -> past.place() != c && past.name().equals(now.get(c).name())));
     return new ColumnHistory(
         List.copyOf(names.subList(Math.max(0, names.size() - FORMER_MAX), names.size())),
+        defaults,
         Migrations.fitsSubscribersOf(before, now) ? retypedAt : epoch,
         isReused ? epoch : reusedAt);
   }
 
   void write(WireWriter out) {
-    writeNames(former, out);
+    writeNames(joined(former, defaults), out);
     out.writeLong(retypedAt).writeLong(reusedAt);
   }
 
   static ColumnHistory read(WireReader in) {
-    return new ColumnHistory(readNames(in), in.readLong(), in.readLong());
+    return ofJoined(readNames(in), in.readLong(), in.readLong());
   }
 
   static void writeNames(List<Former> names, WireWriter out) {

@@ -34,12 +34,12 @@ public record NameHistory(
     return columns.getOrDefault(relation.origin(), ColumnHistory.NONE);
   }
 
-  /** With the former names that a backup has for its tables' columns. */
+  /** With the former names and defaults that a backup has for its tables' columns. */
   public NameHistory restoring(SavedCatalog saved) {
     Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
     saved
         .formerNames()
-        .forEach((origin, names) -> tables.put(origin, new ColumnHistory(names, 0, 0)));
+        .forEach((origin, names) -> tables.put(origin, ColumnHistory.ofJoined(names, 0, 0)));
     return new NameHistory(vacated, forgottenThrough, tables);
   }
 
@@ -104,8 +104,12 @@ public record NameHistory(
       }
       if (next == null) {
         tables.remove(old.origin());
-      } else if (next instanceof Relation.Table && !next.fields().equals(old.fields())) {
-        tables.put(old.origin(), columnsOf(old).after(old.fields(), next.fields(), epoch));
+      } else if (old instanceof Relation.Table was
+          && next instanceof Relation.Table table
+          && !(table.fields().equals(was.fields()) && table.defaults().equals(was.defaults()))) {
+        tables.put(
+            old.origin(),
+            columnsOf(old).after(was.fields(), table.fields(), epoch).withLostDefaults(was, table));
       }
     }
     names.addAll(newcomers(wholeBefore, now, epoch));

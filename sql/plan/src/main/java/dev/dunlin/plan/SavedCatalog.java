@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  * @param relations by rising id, so each view comes after those that it reads
  * @param suspensions the reason of each view that its own query had suspended
  * @param horizons the last control record that has moved each table's horizon. Level 7 saved none
- * @param formerNames of each table's columns, by its origin. Level 7 saved none
+ * @param formerNames {@linkplain ColumnHistory#forBackup of each table}, by its origin. Level 7
+ *     saved none
  */
 public record SavedCatalog(
     Level level,

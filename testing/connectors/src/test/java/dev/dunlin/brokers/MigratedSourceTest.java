@@ -309,6 +309,23 @@ class MigratedSourceTest {
   }
 
   @Test
+  void aNewSourceKnowsTheConstantDefaultsFromBeforeIt(Rig rig) throws Exception {
+    rig.createTopic("latecomer", 1);
+    rig.sql("CREATE TABLE latecomer (id INT PRIMARY KEY, n INT, state TEXT DEFAULT 'new')");
+    rig.sql("INSERT INTO latecomer VALUES (1, 1, DEFAULT), (2, 1, 'paid')");
+    rig.sql("ALTER TABLE latecomer ALTER state SET DEFAULT now()::text");
+    rig.sql("ALTER TABLE latecomer ALTER state SET DEFAULT 'open'");
+    rig.createSource("latecomer", ", format = 'upsert'");
+    Feed feed = new Feed(rig, "latecomer");
+    for (int id : List.of(1, 3, 2)) {
+      feed.send(id, "{'n':2}");
+    }
+    var _ = feed.awaitStallAt(2, "would wipe");
+    assertThat(rig.sql("SELECT * FROM latecomer ORDER BY id"))
+        .containsExactly("1|2|new", "2|1|paid", "3|2|open");
+  }
+
+  @Test
   void aNewReaderKnowsThatARecordCameAfterItsKeysRowWasSaved(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "relayed", 2, FEES, ", format = 'upsert'");
     feed.send(1, "{'fee':1}");

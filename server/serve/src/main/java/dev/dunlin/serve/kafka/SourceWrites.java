@@ -127,6 +127,7 @@ final class SourceWrites {
           new Waves(
               shift.connector,
               table,
+              shift.database.catalog().names().columnsOf(table).defaults(),
               batch,
               settledVersion.isPresent() ? Optional.of(ends) : Optional.empty(),
               hasOnePartition,

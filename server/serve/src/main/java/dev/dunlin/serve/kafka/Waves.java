@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -53,6 +54,7 @@ final class Waves {
 
   private final Connector source;
   private final Relation.Table table;
+  private final List<ColumnHistory.Former> olderDefaults;
   private final SourceBatch batch;
   private final Optional<PartitionEnds> stamps;
   private final List<SourceBatch.Event> events;
@@ -79,6 +81,7 @@ final class Waves {
   Waves(
       Connector source,
       Relation.Table table,
+      List<ColumnHistory.Former> olderDefaults,
       SourceBatch batch,
       Optional<PartitionEnds> stamps,
       boolean hasOnePartition,
@@ -91,6 +94,7 @@ final class Waves {
     this.rejected = rejected;
     this.source = source;
     this.table = table;
+    this.olderDefaults = olderDefaults;
     this.hasOnePartition = hasOnePartition;
     this.lookup = lookup;
     events = batch.events();
@@ -173,7 +177,8 @@ final class Waves {
   private Wave make(SourceRows rows) {
     List<Copy> copies = new ArrayList<>();
     if (needsStoredRows) {
-      takeWithStoredRows(copies, rows, new StoredRows(table, new FormerDefaults(source, table)));
+      FormerDefaults defaults = new FormerDefaults(source, table, olderDefaults);
+      takeWithStoredRows(copies, rows, new StoredRows(table, defaults));
     } else {
       next = limit();
       events.subList(firstOfWave, next).forEach(event -> add(event, rows, null));

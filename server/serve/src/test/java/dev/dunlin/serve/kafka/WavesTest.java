@@ -303,6 +303,7 @@ class WavesTest {
     return new Waves(
         SOURCE,
         into,
+        List.of(),
         batch,
         Optional.empty(),
         true,

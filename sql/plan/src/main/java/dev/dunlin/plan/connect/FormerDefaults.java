@@ -5,7 +5,9 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.AddedColumns;
+import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Relation;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +30,19 @@ public final class FormerDefaults {
   private final BitSet computed = new BitSet();
 
   public FormerDefaults(Connector source, Relation.Table table) {
-    for (ColumnNotes.Note note : ColumnNotes.of(source, Option.FORMER_DEFAULTS)) {
+    this(source, table, List.of());
+  }
+
+  /**
+   * Also with {@linkplain ColumnHistory#defaults those} from before the source. None of them is
+   * computed, or the source would keep any value where its producer leaves a NULL out.
+   */
+  public FormerDefaults(Connector source, Relation.Table table, List<ColumnHistory.Former> older) {
+    List<ColumnNotes.Note> notes = new ArrayList<>(ColumnNotes.of(source, Option.FORMER_DEFAULTS));
+    older.stream()
+        .filter(past -> past.place() < table.fields().size())
+        .forEach(past -> notes.add(new ColumnNotes.Note(past.place(), past.name())));
+    for (ColumnNotes.Note note : notes) {
       switch (note.text()) {
         case COMPUTED -> computed.set(note.column());
         case NULL -> add(note.column(), null);
@@ -50,9 +64,14 @@ public final class FormerDefaults {
         connector,
         before,
         Option.FORMER_DEFAULTS,
-        IntStream.range(0, old.fields().size())
-            .filter(c -> !now.fields().get(c).isDropped() && !textOf(old, c).equals(textOf(now, c)))
-            .mapToObj(c -> new ColumnNotes.Note(c, textOf(old, c))));
+        changedColumns(old, now).mapToObj(c -> new ColumnNotes.Note(c, textOf(old, c))));
+  }
+
+  /** The columns that have another default now. */
+  public static IntStream changedColumns(Relation.Table old, Relation.Table now) {
+    return IntStream.range(0, Math.min(old.fields().size(), now.fields().size()))
+        .filter(c -> !old.defaults().get(c).equals(now.defaults().get(c)))
+        .filter(c -> !now.fields().get(c).isDropped() && !textOf(old, c).equals(textOf(now, c)));
   }
 
   public boolean hasAny(int column) {
@@ -65,7 +84,8 @@ public final class FormerDefaults {
     return computed.get(column) || (given != null && given.contains(cell));
   }
 
-  private static String textOf(Relation.Table table, int column) {
+  /** The stored form of a column's default. */
+  public static String textOf(Relation.Table table, int column) {
     if (!(table.defaults().get(column) instanceof Expr.Literal constant)) {
       return COMPUTED;
     }
