@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What is left.** Subqueries still match by their words: see `grouped_subquery_must_be_spelled_alike`.
+**What is left.** Subqueries match [only in some spellings](grouped-subquery-had-one-spelling.md).

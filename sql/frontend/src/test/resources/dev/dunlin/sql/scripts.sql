@@ -5,6 +5,13 @@ SELECT (SELECT max(id) FROM b), grouping((SELECT max(id) FROM b)), sum((SELECT m
 SELECT EXISTS (SELECT FROM b), NOT EXISTS (SELECT FROM b) FROM a GROUP BY CUBE (1) ORDER BY 1
 SELECT (SELECT max(id) FROM b), count(*) OVER (PARTITION BY (SELECT max(id) FROM b)), count(*) OVER (PARTITION BY (SELECT max(id) FROM b) + 1), rank() OVER (ORDER BY (SELECT max(id) FROM b)), count((SELECT max(id) FROM b)) OVER () FROM a GROUP BY ROLLUP (1) ORDER BY 1
 SELECT (SELECT max(id) FROM b) * 2, count(*) OVER w, count(*) OVER (w RANGE 1 PRECEDING), count(*) OVER (w RANGE 1 PRECEDING EXCLUDE CURRENT ROW) FROM a GROUP BY CUBE (1) WINDOW w AS (ORDER BY (SELECT max(id) FROM b) * 2) ORDER BY 1
+-- A subquery may be spelled in several ways.
+SELECT (SELECT max(y) FROM b o WHERE o.id = a.x), count(*) FROM a GROUP BY (SELECT max(o.y) FROM b AS o WHERE (id = (a.x))) ORDER BY 1
+SELECT x IN (SELECT b.x::int FROM b INNER JOIN c ON b.id != c.id) FROM a GROUP BY a.x IN (SELECT CAST("b".x AS int) FROM b JOIN "c" ON b.id <> c.id) ORDER BY 1
+SELECT DISTINCT (SELECT y v FROM b WHERE b.x = a.x ORDER BY id ASC LIMIT 1) FROM a ORDER BY (SELECT b.y AS v FROM b WHERE x = a.x ORDER BY b.id LIMIT 1)
+-- These only look alike.
+SELECT (SELECT sum(x) FROM b WHERE x > 1), (SELECT sum(x) FROM b WHERE a.x > 1), (SELECT (max(x) + 1) * 2 FROM b), (SELECT max(x) + (1 * 2) FROM b) FROM a ORDER BY id
+SELECT (SELECT -id AS id FROM b ORDER BY id LIMIT 1), (SELECT -id AS id FROM b ORDER BY b.id LIMIT 1), (SELECT count(x) FROM b FULL JOIN c USING (x)), (SELECT count(b.x) FROM b FULL JOIN c USING (x))
 -- A collation goes wherever its value does.
 SELECT upper(n), n ~ '^\w+$' FROM (SELECT max(t || 'é' COLLATE "C") AS n FROM a) s
 SELECT upper(max(n COLLATE "C")), upper(max(n)), upper(string_agg(n, '' ORDER BY n COLLATE "C")) FROM (VALUES ('é')) v (n)

@@ -40,9 +40,14 @@ final class LoadWarnings {
   private final Map<Cause, String> firstPlaces = new EnumMap<>(Cause.class);
   private long line;
 
-  /** What is noted from now on is about this row. */
+  /** What is noted from now on is about this line. */
+  void beginLine(long number) {
+    line = number;
+  }
+
+  /** The same for a row with delimiters. */
   void beginRow(RawRow row, long rowLine) {
-    line = rowLine;
+    beginLine(rowLine);
     boolean isEmpty = row.count() > 1 && row.length(0) == 0;
     boolean isSpaced = row.count() > 1;
     for (int field = 1; field < row.count() && (isEmpty || isSpaced); field++) {

@@ -150,6 +150,8 @@ public final class RowLoader {
       source.split();
       if (source instanceof CsvRows) {
         cells.warnings.beginRow(source.row, source.line());
+      } else {
+        cells.warnings.beginLine(source.line());
       }
       weight = weight(source);
       for (; c < width; c++) {

@@ -83,12 +83,28 @@ class JsonLinesTest {
         .containsExactly("22023");
   }
 
+  @Test
+  void aWarningOfNanosecondsNamesItsLine() throws IOException {
+    NamedRows rows = rowsOf("{\"v\": null}\n{\"v\": \"2027-01-03 10:00:00.000000100\"}");
+    var _ = load(Type.TIMESTAMP, rows);
+    assertThat(rows.warnings().getFirst()).hasMessageStartingWith("line 2, column v,");
+  }
+
   private static List<Object> refusals(Type type, String... values) throws IOException {
     String lines = Stream.of(values).map("{\"v\": %s}\n"::formatted).collect(Collectors.joining());
     return List.copyOf((List<?>) load(type, lines).getLast());
   }
 
-  private static List<Object> load(Type type, String line) throws IOException {
+  private static NamedRows rowsOf(String lines) {
+    Deque<byte[]> body = new ArrayDeque<>(List.of(lines.getBytes(StandardCharsets.UTF_8)));
+    return NamedRows.jsonLines(new CopyInput(body::poll));
+  }
+
+  private static List<Object> load(Type type, String lines) throws IOException {
+    return load(type, rowsOf(lines));
+  }
+
+  private static List<Object> load(Type type, NamedRows rows) throws IOException {
     Relation.Table table =
         new Relation.Table(
             new RelationId(1),
@@ -96,12 +112,9 @@ class JsonLinesTest {
             List.of(new Field("v", type, true)),
             List.of(),
             List.of(new Expr.Literal(type, null)));
-    Deque<byte[]> body = new ArrayDeque<>(List.of(line.getBytes(StandardCharsets.UTF_8)));
     RowLoader.Loaded loaded =
         new RowLoader(table, List.of(), ZoneOffset.UTC, Optional.empty(), PartialRule.REPLACE)
-            .load(
-                NamedRows.jsonLines(new CopyInput(body::poll)),
-                new ClientMemory(1 << 20).open("it"));
+            .load(rows, new ClientMemory(1 << 20).open("it"));
     return List.of(
         BatchCodec.encode(loaded.rows()),
         loaded.refusals().stream().map(bad -> bad.error().state()).toList());

@@ -40,6 +40,7 @@ public final class Binding {
   final Parameters parameters;
   private final Symbols symbols = new Symbols();
   final Declarations declarations = new Declarations(symbols);
+  final Spellings spellings = new Spellings();
   private ViewDeclarations viewDeclarations = new ViewDeclarations();
   private Optional<String> storedIn = Optional.empty();
   private Optional<String> withoutParameters = Optional.empty();

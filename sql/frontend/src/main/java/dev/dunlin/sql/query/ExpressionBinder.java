@@ -127,7 +127,10 @@ public final class ExpressionBinder {
           binding.made(node, () -> Literals.number(number.getStart(), false));
       case QuotedContext quoted -> quoted(quoted.string());
       case KeywordValueContext keyword -> keyword(keyword);
-      case ColumnContext column -> scope.column(column.name(), binding);
+      case ColumnContext column -> {
+        binding.spellings.noteBound(column, scope);
+        yield scope.column(column.name(), binding);
+      }
       case ParameterContext parameter -> new ArrayValues(this).parameter(parameter);
       default -> binding.nested(() -> compound(node));
     };
@@ -280,10 +283,10 @@ public final class ExpressionBinder {
       case CaseContext choice -> choice(choice);
       case ExistsContext exists ->
           once(
-              () -> RepeatedSubqueries.words(node),
+              () -> binding.spellings.keyOf(node),
               Subqueries.exists(this, QueryBinder.inside(exists.subquery())));
       case ScalarQueryContext scalar ->
-          once(() -> RepeatedSubqueries.words(node), Subqueries.scalar(this, scalar));
+          once(() -> binding.spellings.keyOf(node), Subqueries.scalar(this, scalar));
       case CollateContext collate ->
           binding.declarations.collate(bind(collate.operand()), collate.name());
       case WholeRowContext row -> WholeRows.counted(row, this);

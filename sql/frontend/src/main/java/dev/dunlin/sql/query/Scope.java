@@ -126,6 +126,23 @@ public record Scope(
     throw Errors.at(node, SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist");
   }
 
+  /** Whether the last part of a name that has been found would find the same column alone. */
+  boolean needsNoQualifier(NameContext node) {
+    List<String> parts = Names.parts(node);
+    if (parts.size() == 1) {
+      return true;
+    }
+    List<Expr> meant =
+        matching(range(parts.subList(0, parts.size() - 1), node).columns(), parts.getLast());
+    for (Scope scope = this; scope != null; scope = scope.outer) {
+      List<Expr> found = matching(scope.columns, parts.getLast());
+      if (!found.isEmpty()) {
+        return found.equals(meant);
+      }
+    }
+    return false;
+  }
+
   Expr reference(Named column, ParserRuleContext node, Binding binding) {
     Supplier<String> qualified =
         () ->

@@ -131,7 +131,7 @@ final class Subqueries {
         && value.stream().allMatch(binder::isSameForAllRows)) {
       binder.noteUncorrelated(symbol);
     }
-    return binder.once(() -> RepeatedSubqueries.wordsOfTest(query), symbol);
+    return binder.once(() -> binder.binding.spellings.keyOfTest(query), symbol);
   }
 
   static Expr scalar(ExpressionBinder binder, ScalarQueryContext node) {
