@@ -38,10 +38,20 @@ public final class Readers {
     };
   }
 
-  /** The ids of the views of either kind whose own texts name any of some relations, by name. */
+  /**
+   * The ids of the views of either kind whose own texts name any of some relations, by name. A
+   * quoted body counts as the text of each materialized view that calls it.
+   */
   public static Map<String, RelationId> naming(Set<String> names, Catalog catalog) {
     return catalog.relations().stream()
-        .filter(view -> inputsOf(view).stream().anyMatch(input -> names.contains(input.name())))
+        .filter(view ->
+            inputsOf(view).stream().anyMatch(input -> names.contains(input.name()))
+                || (view instanceof Relation.View caller
+                    && !caller.plainViews().isEmpty()
+                    && names.stream()
+                        .flatMap(name -> SqlFunction.quotedOver(name, caller, catalog))
+                        .findAny()
+                        .isPresent()))
         .collect(Collectors.toMap(Relation::name, Relation::id));
   }
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
@@ -158,6 +159,34 @@ class OvertakenStatementsTest {
     run(other, OVER_QUOTED);
     assertThat(outcome(db, "COMMIT")).singleElement().isIn("0A000", "40001");
     run(db, "BEGIN; ALTER TABLE t ADD a INT; ALTER TABLE t RENAME a TO b; COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          w q (a, b)                                      | CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT id, last, n FROM u
+          (SELECT 1 a, 1 b, 1 c UNION SELECT * FROM w) q  | CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT id, last, n FROM u
+          u q (a, c, b)                                   | ALTER TABLE u DROP spare
+          (t CROSS JOIN u) q (a, c, b)                    | ALTER TABLE t ADD m INT
+          """)
+  void soIsOneThatMovesTheColumnsWhichItTakesByPosition(String from, String change)
+      throws Exception {
+    run(
+        db,
+        """
+        CREATE TABLE u (id INT PRIMARY KEY, spare INT, n INT, last INT);
+        CREATE MATERIALIZED VIEW w AS SELECT id, n, last FROM u;
+        CREATE FUNCTION top(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT max(b) FROM %s'
+        """
+            .formatted(from));
+    try (Connection author = connectTo(changingAtADefinition(OVER_QUOTED))) {
+      assertThat(outcome(author, change)).containsExactly("0A000");
+    }
+    run(db, "DROP MATERIALIZED VIEW v");
+    run(db, change);
+    assertThat(outcome(db, OVER_QUOTED)).containsExactly("0A000");
   }
 
   @Test

@@ -11,10 +11,13 @@ import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.sql.grammar.SqlLexer;
+import dev.dunlin.sql.grammar.SqlParser.AliasContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.IdentifierContext;
 import dev.dunlin.sql.grammar.SqlParser.ItemContext;
 import dev.dunlin.sql.grammar.SqlParser.LabelContext;
+import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
+import dev.dunlin.sql.grammar.SqlParser.NestedTableContext;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.StatementParser;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.antlr.v4.runtime.tree.Trees;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a function {@code AS '...'}, whose names PostgreSQL looks up at each call. So does a
@@ -56,7 +60,7 @@ public record QuotedBody(SqlFunction function) {
         lost.add(written);
       }
     }
-    if (mayNotice(lost, gained)) {
+    if (mayNotice(lost, gained, haveMoved(input.columns(), present))) {
       throw changed("The columns of " + input.name() + " have changed");
     }
   }
@@ -87,11 +91,14 @@ public record QuotedBody(SqlFunction function) {
           unaffected(
                   migration.name(),
                   catalog,
-                  body -> migration.newName().isPresent() || body.mayNotice(lost, gained))
+                  body -> migration.newName().isPresent() || body.mayNotice(lost, gained, false))
               .map(SqlFunction::view)
               .collect(Collectors.toMap(Relation::name, Relation::id));
       return new Definition.Migrate(
           migration.with(new Migration.Dependents(unaffected, List.of(), Map.of())));
+    } else if (definition instanceof Definition.Migrate(Migration migration)
+        && migration.changes().stream().anyMatch(ColumnChange.Drop.class::isInstance)) {
+      var _ = unaffected(migration.name(), catalog, body -> body.mayNotice(lost, gained, true));
     } else if (definition instanceof Definition.Alter alter) {
       for (Alteration action : alter.actions()) {
         if (action instanceof Alteration.AddColumn add) {
@@ -102,7 +109,7 @@ public record QuotedBody(SqlFunction function) {
           .find(alter.table())
           .ifPresent(table -> table.fields().forEach(field -> gained.remove(field.name())));
       Stream<Alteration> notes =
-          unaffected(alter.table(), catalog, body -> body.mayNotice(lost, gained))
+          unaffected(alter.table(), catalog, body -> body.mayNotice(lost, gained, false))
               .filter(_ -> !gained.isEmpty())
               .map(Alteration.Unnoticed::new);
       return new Definition.Alter(
@@ -116,10 +123,19 @@ public record QuotedBody(SqlFunction function) {
   }
 
   private static void checkUnnoticed(Relation last, Relation next, Catalog catalog) {
-    Set<String> gained =
-        next.fields().stream().map(Field::name).collect(Collectors.toCollection(HashSet::new));
-    last.fields().forEach(field -> gained.remove(field.name()));
-    var _ = unaffected(last.name(), catalog, body -> body.mayNotice(Set.of(), gained));
+    List<String> before = last.fields().stream().map(Field::name).toList();
+    List<String> after = next.fields().stream().map(Field::name).toList();
+    Set<String> gained = new HashSet<>(after);
+    before.forEach(gained::remove);
+    var _ =
+        unaffected(
+            last.name(),
+            catalog,
+            body -> body.mayNotice(Set.of(), gained, haveMoved(before, after)));
+  }
+
+  private static boolean haveMoved(List<String> before, List<String> after) {
+    return after.size() < before.size() || !after.subList(0, before.size()).equals(before);
   }
 
   /** The quoted bodies over a relation that notice nothing. Throws if a view calls any other. */
@@ -144,9 +160,13 @@ public record QuotedBody(SqlFunction function) {
         .filter(function -> function.isQuotedOver(changed) && !isAffected.test(function));
   }
 
-  /** Whether it may read otherwise once an input's columns have lost and gained these names. */
-  private boolean mayNotice(Set<String> lost, Set<String> gained) {
-    if (lost.isEmpty() && gained.isEmpty()) {
+  /**
+   * Whether it may read otherwise once an input's columns have lost and gained these names.
+   *
+   * @param areMoved whether any column has left its position
+   */
+  private boolean mayNotice(Set<String> lost, Set<String> gained, boolean areMoved) {
+    if (lost.isEmpty() && gained.isEmpty() && !areMoved) {
       return false;
     }
     List<Token> tokens = Tokens.of(function.view().sql());
@@ -158,10 +178,17 @@ public record QuotedBody(SqlFunction function) {
               case ColumnContext column ->
                   gained.contains(Names.of(column.getStop())) && mayMove(column);
               case ItemContext item -> item.expression() == null && !followsExists(item, tokens);
+              case NamedTableContext table -> areMoved && namesColumns(table.alias());
+              // A column at the end of one side moves those of the next.
+              case NestedTableContext join -> namesColumns(join.alias());
               case TerminalNode word ->
                   List.of(SqlLexer.NATURAL, SqlLexer.TABLE).contains(word.getSymbol().getType());
               default -> false;
             });
+  }
+
+  private static boolean namesColumns(@Nullable AliasContext alias) {
+    return alias != null && alias.names() != null;
   }
 
   /** A name after its table's stays with that table, but a new column hides a parameter. */
