@@ -11,3 +11,9 @@
 **Test.** `MigratedSourceTest.aRowWhoseKeyCannotBeReadMayBeACorrection`.
 
 **Cost.** More stalls, also for new rows with a bad key. `skip_corrections = 'all'` passes them.
+
+## What is left
+
+A value that is no JSON and has no key, such as `1,2`, may be a correction or stray text, and nothing tells which: `keyless_correction_is_only_listed`.
+A fixer (a model) tried a stall at every value that cannot be parsed, once the table has a row. The script then passed, but this file's test and `CorrectionsTest.soDoesOneOfTheDefaultFormatWhereverItsKeyCanBeFound` failed.
+Both send stray text, which K2 and the manual of 5074c773 say is listed while the source goes on. So that was undone. To search such text for stored keys was weighed, but any number in a log line would then stop a source.

@@ -24,3 +24,7 @@ A restart can turn a win into a stall. It must: afterwards, a correction from a 
 
 Timestamps still decide if the second record comes before a reader has looked since the first was saved. A stall there would stop each key that moves under load, which the manual allows.
 For the same reason, no record of an added partition is marked: each doubling during an outage would stall.
+
+A fixer (a model) tried that stall: `KeyOrder` took each moved record for a tie unless it came after the other was saved. `close_records_go_by_timestamps` then passed, but two cases of `KeyOrderTest` failed, in which a later timestamp must decide. It was undone.
+No rule can keep both. Two records that come between two looks leave the same topic in either order, so a slow clock's correction cannot be told from an earlier record with a right clock.
+To store the look that first saw each record would shorten the window of a source that lags, but not close it. That was not built.
