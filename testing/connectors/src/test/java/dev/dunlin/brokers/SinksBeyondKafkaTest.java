@@ -1,5 +1,7 @@
 package dev.dunlin.brokers;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -133,6 +135,43 @@ class SinksBeyondKafkaTest {
         "DELETE FROM @ WHERE id = 3; INSERT INTO @ VALUES (4, 25); UPDATE @ SET n = 50 WHERE id = 2");
     awaitSameThere(all);
     assertThat(pair.there("TABLE notes")).containsExactly("1", "2");
+  }
+
+  @Test
+  void anUpdateOfARowWithNoKeyDoesNotCascade() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT, boss INT, n INT); INSERT INTO @ VALUES (1, NULL, 0), (2, 1, 0)");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON DELETE CASCADE, n INT)");
+    pair.sinkToTable("@", ", key = 'id'");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there(
+        "CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
+    pair.here("UPDATE @ SET n = 1 WHERE id = 1");
+    awaitSameThere(all);
+
+    // The same in a refill.
+    pair.here("ALTER TABLE @ ADD m INT");
+    pair.awaitSink("@_s", "stalled", "");
+    pair.here("UPDATE @ SET n = 2 WHERE id = 1");
+    pair.there("ALTER TABLE @ ADD m INT");
+    awaitSameThere(all);
+    assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PRIMARY KEY", ""})
+  void aChangeReachesNoRowThatOnlyComparesEqualThere(String key) throws Exception {
+    pair.here("CREATE TABLE @ (tag TEXT %s); INSERT INTO @ VALUES ('1.0')".formatted(key));
+    pair.there("CREATE TABLE @ (tag NUMERIC); CREATE INDEX ON @ (tag)");
+    pair.sinkToTable("@", ", key = 'tag'");
+    String all = "SELECT tag::text FROM @ ORDER BY 1";
+    awaitSameThere(all);
+    pair.here("INSERT INTO @ VALUES ('1.00')");
+    awaitSameThere(all);
+    pair.here("DELETE FROM @ WHERE tag = '1.00'");
+    awaitSameThere(all);
   }
 
   @Test

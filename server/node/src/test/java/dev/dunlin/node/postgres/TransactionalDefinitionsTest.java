@@ -1,5 +1,7 @@
 package dev.dunlin.node.postgres;
 
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.engine.rules.CatalogVersion;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.outcome;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
@@ -70,6 +72,30 @@ class TransactionalDefinitionsTest {
     run(db, "BEGIN;" + reload + "; ALTER TABLE b ADD COLUMN n INT DEFAULT 3; COMMIT");
     assertThat(rows(other, "TABLE b")).containsExactly("7|3");
     assertThat(stateOf(other, "TABLE a")).isEqualTo("42P01");
+  }
+
+  /** The test does what other nodes do while the session's node is out of service. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE c (id INT)", "CREATE TABLE c AS TABLE b"})
+  void aTransactionWhoseNewTableWasDroppedReadsNoOther(String creation) throws Exception {
+    run(db, "BEGIN;" + creation);
+    Database node = CLUSTER.nodes().database(0);
+    CatalogVersion catalog = (CatalogVersion) node.catalog();
+    List<String> staged =
+        catalog.relations().stream()
+            .filter(relation -> StagedName.of(relation).isPresent())
+            .map(Relation::name)
+            .toList();
+    Definition drop =
+        creation.contains(" AS ")
+            ? new Definition.Drop(staged, Relation.Kind.TABLE, true, true)
+            : new Definition.Rollback(List.copyOf(catalog.holders()));
+    var _ = node.define(drop).get();
+    run(other, "CREATE TABLE c AS SELECT 9 AS id");
+
+    assertThat(stateOf(db, "TABLE c")).isEqualTo("57P03");
+    run(db, "ROLLBACK");
+    assertThat(rows(db, "TABLE c")).containsExactly("9");
   }
 
   @Test

@@ -148,6 +148,10 @@ final class DeferredDefinitions {
     }
   }
 
+  void noteMade(StagedName holder) {
+    pending.noteMade(holder);
+  }
+
   /** For a creation that has failed, or had nothing to do. */
   void release(StagedName holder) {
     pending.release(holder);

@@ -118,7 +118,8 @@ final class DefinitionCommit {
         }
         batch = boundAgain(batch);
       }
-      decide(batch, hasRows, saveRows);
+      Definition.Batch last = batch;
+      pending.deciding(() -> decide(last, hasRows, saveRows));
     } catch (SqlException | IOException error) {
       session.deferred().definitions().rollBack(holder.stream().toList());
       throw error;

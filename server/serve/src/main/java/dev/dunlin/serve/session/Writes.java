@@ -196,7 +196,9 @@ record Writes(Session session, Reads reads) {
               SqlState.UNAVAILABLE, "the cluster is not available, and nothing was created")
           : error;
     } finally {
-      if (!isCreated) {
+      if (isCreated) {
+        session.deferred().definitions().noteMade(uncommitted.holder());
+      } else {
         session.deferred().definitions().release(uncommitted.holder());
       }
     }

@@ -81,7 +81,7 @@ final class RoundingCheck {
     };
   }
 
-  private static boolean isText(Type type) {
+  static boolean isText(Type type) {
     return PgType.of(type.element()).category().equals("S");
   }
 

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.sink;
 
+import java.util.Set;
+import java.util.List;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -11,8 +13,9 @@ import tools.jackson.databind.json.JsonMapper;
  * What PostgreSQL's catalog says of a sink's table.
  *
  * @param storage changes whenever the table may have lost its rows with no DELETE
+ * @param cascades the foreign keys by which a delete from it changes other rows
  */
-record TargetShape(long oid, String storage, Map<String, Column> columns) {
+record TargetShape(long oid, String storage, Map<String, Column> columns, List<Cascade> cascades) {
   /**
    * Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it.
    */
@@ -36,6 +39,11 @@ record TargetShape(long oid, String storage, Map<String, Column> columns) {
               SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
                 SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
               FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
+            'cascades', (
+              SELECT coalesce(json_agg(json_build_object(
+                'isOwn', conrelid IN (TABLE parts),
+                'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey)))), '[]')
+              FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
             'columns', (
               WITH RECURSIVE typed AS (
                 SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
@@ -49,6 +57,9 @@ record TargetShape(long oid, String storage, Map<String, Column> columns) {
 
   /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
   record Column(int number, long typeOid, int typeModifier, String type) {}
+
+  /** {@code columns} are those that it refers to. An own one leads to rows of the same table. */
+  record Cascade(boolean isOwn, Set<String> columns) {}
 
   /** It holds until the transaction ends. The lock is that of any write. */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.sink;
 
+import java.util.OptionalInt;
+import java.util.Set;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Changes;
@@ -39,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class TargetTable {
   private static final int BATCH_CHARACTERS = 256 << 10;
 
+  /** A statement, which is for one row unless it inserts. */
+  private record Step(String sql, boolean inserts) {}
+
   final String name;
   final String quotedName;
 
@@ -48,11 +53,16 @@ final class TargetTable {
   private final List<String> columns = new ArrayList<>();
   private final List<Integer> indexed;
   private final Optional<List<Integer>> key;
-  private final List<String> batch = new ArrayList<>();
+  private final List<Step> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape(0, "", Map.of());
+  private TargetShape shape = new TargetShape(0, "", Map.of(), List.of());
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
+
+  /** Of the version that is being applied. */
+  private boolean isInParts;
+
+  private boolean hasDeleted;
 
   TargetTable(Connector sink, Relation relation, TargetDatabase database) throws SQLException {
     this.database = database;
@@ -80,6 +90,8 @@ final class TargetTable {
    */
   String lock(String layout) throws SQLException {
     shape = TargetShape.lock(quotedName, database);
+    isInParts = false;
+    hasDeleted = false;
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
     return TableBookmark.stream(
         layout + " " + Long.toHexString(Hashing.word(shape.storage())) + " " + shape.oid(),
@@ -110,7 +122,8 @@ final class TargetTable {
     List<Integer> numbers = numbers();
     List<Integer> known =
         all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();
-    List<Integer> identity = key.filter(known::containsAll).orElse(known);
+    List<Integer> identity =
+        (needsPairs() ? Optional.of(indexed) : key).filter(known::containsAll).orElse(known);
     refill.apply(identity.stream().map(columns::get).toList());
     refill = null;
     // A column that the relation has lost must not keep its old values.
@@ -154,20 +167,22 @@ final class TargetTable {
    */
   void apply(Changes changes, Spool inserts) throws SQLException {
     Batch rows = changes.rows();
+    isInParts |= !changes.complete();
+    UpdatePairs pairs = needsPairs() ? UpdatePairs.in(changes, indexed) : UpdatePairs.NONE;
     int[] isInsert = new int[rows.size()];
     for (int row = 0; row < rows.size(); row++) {
-      int at = row;
       switch (changes.ops().get(row)) {
-        case INSERT -> isInsert[row] = 1;
-        case REPLACE ->
-            add(
-                "UPDATE %s SET %s WHERE %s"
-                    .formatted(
-                        destination(),
-                        list(all(), c -> columns.get(c) + " = " + literal(rows, at, c), ", "),
-                        finding(rows, row)));
-        case DELETE, EXPIRE ->
-            add("DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)));
+        case INSERT -> isInsert[row] = pairs.isSuccessor(row) ? 0 : 1;
+        case REPLACE -> update(rows, row, row);
+        case DELETE, EXPIRE -> {
+          OptionalInt successor = pairs.successorOf(row);
+          if (successor.isPresent()) {
+            update(rows, row, successor.getAsInt());
+          } else {
+            hasDeleted = true;
+            add(new Step("DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)), false));
+          }
+        }
         case ERROR, CLEAR ->
             throw new SQLException(
                 "A row of the view is in error. A SELECT from the view gives the cause.");
@@ -182,6 +197,29 @@ final class TargetTable {
       insert(inserts.next());
     }
     insert(added);
+    isInParts = false;
+    hasDeleted = false;
+  }
+
+  /** With no key, an update comes as a delete and an insert, and that delete must not cascade. */
+  private boolean needsPairs() {
+    return key.isEmpty() && !indexed.isEmpty() && !shape.cascades().isEmpty();
+  }
+
+  /** Whether a delete of this version may have cascaded from a value that an insert brings back. */
+  private boolean mayHaveCascadedWrongly() {
+    Set<String> identity =
+        key.orElse(indexed).stream().map(c -> fields.get(c).name()).collect(Collectors.toSet());
+    return hasDeleted
+        && refill == null
+        && ((needsPairs() && isInParts)
+            || shape.cascades().stream()
+                .anyMatch(cascade -> cascade.isOwn() && !cascade.columns().equals(identity)));
+  }
+
+  private void update(Batch rows, int old, int now) throws SQLException {
+    String cells = list(all(), c -> columns.get(c) + " = " + literal(rows, now, c), ", ");
+    add(new Step("UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, old)), false));
   }
 
   private String destination() {
@@ -198,12 +236,16 @@ final class TargetTable {
     }
     try (Statement statement = database.connection().createStatement()) {
       statement.setEscapeProcessing(false);
-      for (String sql : batch) {
-        statement.addBatch(sql);
+      for (Step step : batch) {
+        statement.addBatch(step.sql());
       }
-      if (Arrays.stream(statement.executeBatch()).anyMatch(count -> count == 0)) {
+      int[] counts = statement.executeBatch();
+      if (Arrays.stream(counts).anyMatch(count -> count == 0)) {
         throw new SQLException(
             "The table lacks a row that the sink has written, and is filled again.");
+      }
+      if (IntStream.range(0, counts.length).anyMatch(at -> counts[at] > 1 && !batch.get(at).inserts())) {
+        throw new SQLException("The table has several rows for one key, and is filled again.");
       }
     } catch (BatchUpdateException failure) {
       // Its own message has the whole statement.
@@ -214,6 +256,10 @@ final class TargetTable {
   }
 
   private void insert(Batch rows) throws SQLException {
+    if (!rows.isEmpty() && mayHaveCascadedWrongly()) {
+      throw new SQLException(
+          "A delete could cascade from a row that comes back, so the table is filled again.");
+    }
     String start =
         "INSERT INTO %s (%s) VALUES ".formatted(destination(), String.join(", ", columns));
     StringJoiner values = new StringJoiner(", ");
@@ -221,15 +267,15 @@ final class TargetTable {
       int at = row;
       values.add("(" + list(all(), c -> literal(rows, at, c), ", ") + ")");
       if (values.length() > BATCH_CHARACTERS || row == rows.size() - 1) {
-        add(start + values);
+        add(new Step(start + values, true));
         values = new StringJoiner(", ");
       }
     }
   }
 
-  private void add(String sql) throws SQLException {
-    batch.add(sql);
-    batchCharacters += sql.length();
+  private void add(Step step) throws SQLException {
+    batch.add(step);
+    batchCharacters += step.sql().length();
     if (batchCharacters > BATCH_CHARACTERS) {
       flush();
     }
@@ -254,6 +300,11 @@ final class TargetTable {
     Type type = fields.get(column).type();
     String name = columns.get(column);
     String value = literal(rows, row, column);
+    if (RoundingCheck.isText(type) && Conversions.isCanonical(type)) {
+      // The column there may ignore case, by its type or its collation.
+      return "%s = %s AND %1$s::text COLLATE \"C\" = %2$s::%s::text"
+          .formatted(name, value, shape.of(fields.get(column)).type());
+    }
     // 1.0 equals 1.00, and json has no equality. The CASE gives the value its column's type there.
     String sameText =
         "%s::text = (CASE WHEN false THEN %1$s ELSE %s END)::text".formatted(name, value);

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.transaction;
 
+import dev.dunlin.engine.rules.CatalogVersion;
+import java.util.HashSet;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -77,6 +79,11 @@ public final class PendingDefinitions {
 
   /** The names of its uncommitted relations, by holder. */
   private final SequencedMap<StagedName, String> created = new LinkedHashMap<>();
+
+  /** Those holders whose relations have been made. */
+  private final Set<StagedName> made = new HashSet<>();
+
+  private boolean isDeciding;
 
   /** No number is used twice, so a plan that was bound by an older draft cannot be misread. */
   private int nextNumber = DraftCatalog.FIRST_NUMBER;
@@ -160,9 +167,25 @@ public final class PendingDefinitions {
     return holder;
   }
 
+  public void noteMade(StagedName holder) {
+    made.add(holder);
+    draftedFrom = null;
+  }
+
+  /** Runs the commit, during which its relations cease to be held. */
+  public void deciding(Runnable commit) {
+    isDeciding = true;
+    try {
+      commit.run();
+    } finally {
+      isDeciding = false;
+    }
+  }
+
   /** The node drops its relation, unless that has been committed. */
   public void release(StagedName holder) {
     created.remove(holder);
+    made.remove(holder);
     database.stagedNames().release(holder);
     draftedFrom = null;
   }
@@ -352,6 +375,7 @@ public final class PendingDefinitions {
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   private DraftCatalog draftOf(Catalog whole) {
     if (draft == null || draftedFrom != whole) {
+      checkNoneIsLost();
       try {
         draft = withSteps(whole, !whole.access().equals(boundWith));
       } catch (SqlException error) {
@@ -365,6 +389,25 @@ public final class PendingDefinitions {
       boundWith = whole.access();
     }
     return draft;
+  }
+
+  /**
+   * Other nodes drop the uncommitted relations of one that stops serving, even for a moment. Their
+   * names must not then come to mean something else.
+   */
+  private void checkNoneIsLost() {
+    if (isDeciding || !(database.catalog() instanceof CatalogVersion now)) {
+      return;
+    }
+    if (!Set.copyOf(now.holders()).containsAll(made)
+        || steps.stream()
+            .flatMap(step -> step.staged().stream())
+            .anyMatch(staged -> now.find(staged.text()).isEmpty())) {
+      throw new SqlException(
+              SqlState.UNAVAILABLE,
+              "this node was out of service, and the cluster has dropped what this transaction had created")
+          .withDetail("Run the transaction again.");
+    }
   }
 
   /** Once one view has had to be bound again, those after it need the new numbers. */
