@@ -8,7 +8,7 @@
 
 **Fix.** Each guest tells an owner whether its disk and heap have room, and the barrier counts it like a shard. A full disk is reported as such. It has checked that others have room, so the quarter does not apply to it.
 
-**Not changed.** If over a quarter of the disks are slow, and none hangs, all of them stay.
+**Not changed.** If over a quarter of the disks are slow, and none hangs, all of them stay: the known issue `many_slow_disks_hold_up_the_rest`.
 
 **Test.** Two cases in `GuestsTest`.
 

@@ -5,9 +5,9 @@ from rig.disks import SmallDisk
 
 def run(cluster, free_megabytes):
     disk = SmallDisk(cluster, 2, megabytes=1024)
-    cluster.found()
+    cluster.found(3, "--checkpoint-millis", "600000")
     cluster.must("CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
-    cluster.load("t", "i, (SELECT string_agg(md5(i || ':' || j), '') FROM generate_series(1, 32) j)", 40_000, step=1_000)
+    cluster.load("t", "i, repeat(md5(i::text), 32)", 40_000, step=2_000)
     cluster.kill(2)
     disk.take_all_but(megabytes=free_megabytes)
     cluster.start(2)

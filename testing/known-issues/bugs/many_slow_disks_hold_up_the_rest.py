@@ -17,7 +17,9 @@ def run(cluster, slow):
     for node in slow:
         cluster.wrappers[node] = ["env", f"JAVA_TOOL_OPTIONS=-Ddunlin.syncDelayFile={delay}"]
     cluster.found(7)
-    cluster.must("CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t SELECT i, 0 FROM generate_series(1, 99) i")
+    cluster.must(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT)", "INSERT INTO t SELECT i, 0 FROM generate_series(1, 99) i"
+    )
     assert until(lambda: is_quick(cluster), 60)
     delay.write_text(str(int(SYNC_SECONDS * 1000)))
     cluster.ask("UPDATE t SET n = 0")

@@ -1,7 +1,5 @@
 package dev.dunlin.node.postgres;
 
-import dev.dunlin.plan.StagedName;
-import dev.dunlin.engine.rules.CatalogVersion;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.outcome;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
@@ -12,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -1,7 +1,5 @@
 package dev.dunlin.serve.sink;
 
-import java.util.OptionalInt;
-import java.util.Set;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Changes;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -180,7 +180,9 @@ final class TargetTable {
             update(rows, row, successor.getAsInt());
           } else {
             hasDeleted = true;
-            add(new Step("DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)), false));
+            add(
+                new Step(
+                    "DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)), false));
           }
         }
         case ERROR, CLEAR ->
@@ -219,7 +221,10 @@ final class TargetTable {
 
   private void update(Batch rows, int old, int now) throws SQLException {
     String cells = list(all(), c -> columns.get(c) + " = " + literal(rows, now, c), ", ");
-    add(new Step("UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, old)), false));
+    add(
+        new Step(
+            "UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, old)),
+            false));
   }
 
   private String destination() {
@@ -244,7 +249,8 @@ final class TargetTable {
         throw new SQLException(
             "The table lacks a row that the sink has written, and is filled again.");
       }
-      if (IntStream.range(0, counts.length).anyMatch(at -> counts[at] > 1 && !batch.get(at).inserts())) {
+      if (IntStream.range(0, counts.length)
+          .anyMatch(at -> counts[at] > 1 && !batch.get(at).inserts())) {
         throw new SQLException("The table has several rows for one key, and is filled again.");
       }
     } catch (BatchUpdateException failure) {

@@ -1,12 +1,11 @@
 package dev.dunlin.serve.transaction;
 
-import dev.dunlin.engine.rules.CatalogVersion;
-import java.util.HashSet;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.engine.rules.DraftCatalog;
 import dev.dunlin.engine.shard.Conflicts;
 import dev.dunlin.plan.Alteration;
@@ -22,6 +21,7 @@ import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
