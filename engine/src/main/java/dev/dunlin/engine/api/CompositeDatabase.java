@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Passes each call on to the part that serves its kind. */
@@ -150,6 +151,12 @@ public abstract class CompositeDatabase implements Database {
   public Subscription subscribe(
       Relation relation, OptionalLong after, boolean snapshot, long versionMin) {
     return readPart().subscribe(relation, after, snapshot, versionMin);
+  }
+
+  @Override
+  public CompletableFuture<Set<Long>> epochsWithChanges(
+      RelationId origin, long after, long through) {
+    return readPart().epochsWithChanges(origin, after, through);
   }
 
   @Override

@@ -6,7 +6,9 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link Database} that read and subscribe. */
@@ -42,6 +44,15 @@ public interface DatabaseReads {
    * versions.
    */
   Subscription subscribe(Relation relation, OptionalLong after, boolean snapshot, long versionMin);
+
+  /**
+   * The epochs after one, up to another, of which the shards keep changes of a relation's origin or
+   * of one of the {@link SinkTraces}. It fails if those are not all kept.
+   */
+  default CompletableFuture<Set<Long>> epochsWithChanges(
+      RelationId origin, long after, long through) {
+    return CompletableFuture.failedFuture(Violations.notKept());
+  }
 
   /** Room on this node's disk for rows that have to wait. */
   Spool newSpool();

@@ -10,6 +10,7 @@ import dev.dunlin.engine.resident.LocalShards;
 import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.PartialVersions;
+import dev.dunlin.engine.rules.SinkRules;
 import dev.dunlin.engine.rules.TableDates;
 import dev.dunlin.engine.shard.ExpiryPlan;
 import dev.dunlin.engine.shard.ShardWorker;
@@ -223,7 +224,9 @@ final class Expiry {
 
     // No result depends on the changes that are kept, so this is not logged.
     long changesThrough = lastOlderThan(localShards.lifetimes().changes(), plan);
-    if (changesThrough > before.changesThrough) {
+    if (changesThrough > before.changesThrough
+        && SinkRules.mayForgetThrough(
+            changesThrough, localShards.catalogHistory().epochCatalog().catalog())) {
       before.changesThrough = changesThrough;
       localShards.worker(shard).forgetChanges(changesThrough, 0);
     }

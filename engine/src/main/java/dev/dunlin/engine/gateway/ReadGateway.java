@@ -3,10 +3,13 @@ package dev.dunlin.engine.gateway;
 import static dev.dunlin.engine.gateway.Futures.request;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Database.Answer;
 import dev.dunlin.engine.api.DatabaseReads;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.message.ChangeRange;
+import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -18,8 +21,10 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Takes clients' reads and subscriptions on their threads, and hands them to the event loop. */
 final class ReadGateway implements DatabaseReads {
@@ -154,6 +159,26 @@ final class ReadGateway implements DatabaseReads {
         new Subscriber(relation, after, snapshot, versionMin, context, scatterGather, history);
     context.eventLoop.execute(() -> feeds.subscribe(relation.origin(), subscriber));
     return subscriber;
+  }
+
+  @Override
+  public CompletableFuture<Set<Long>> epochsWithChanges(
+      RelationId origin, long after, long through) {
+    return request(result ->
+        context.eventLoop.execute(() ->
+            history.read(
+                new ChangeRange(origin, after, through),
+                parts ->
+                    context.queries.execute(new LastStep<>(parts, () -> epochsOf(parts), result)),
+                result::completeExceptionally)));
+  }
+
+  /** A view that halts leaves a sign among its changes, which is no change. */
+  private static Set<Long> epochsOf(List<Tagged> parts) {
+    return parts.stream()
+        .filter(part -> !Suspension.isSignIn(part.rows()))
+        .map(Tagged::tag)
+        .collect(Collectors.toSet());
   }
 
   @Override

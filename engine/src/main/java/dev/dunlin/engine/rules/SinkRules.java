@@ -1,19 +1,22 @@
 package dev.dunlin.engine.rules;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.api.SinkTraces;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** What the catalog does so that sinks go on after an upgrade or a restore. */
-final class SinkRules {
+public final class SinkRules {
   /**
    * Gateways serve through this skip, and each gives a write its version by the catalog that it
    * has. So the skip is announced ahead, by far more than the one epoch that a node which serves
@@ -30,7 +33,8 @@ final class SinkRules {
     return catalog.with(
         new Connectors(
             catalog.connectors().all().stream()
-                .map(each -> followsEachChange(each, catalog) ? each.with(mark) : each)
+                .map(each ->
+                    followsEachChange(each, catalog) && !each.isPaused() ? each.with(mark) : each)
                 .toList(),
             catalog.connectors().lastId()));
   }
@@ -45,19 +49,42 @@ final class SinkRules {
       String upgradedAt = sink.option(Option.UPGRADED_AT).orElse(null);
       if (upgradedAt != null) {
         long epoch = catalog.numbering().firstEpochFrom(Long.parseLong(upgradedAt));
-        Set<RelationId> inputs = new TreeSet<>();
-        catalog.find(sink.relation()).ifPresent(view -> catalog.addWithInputs(view.id(), inputs));
-        inputs.stream()
-            .filter(input -> catalog.find(input).orElse(null) instanceof Relation.Table)
-            .forEach(table -> epochs.put(table, epoch));
+        tablesUnder(sink, catalog).forEach(table -> epochs.put(table, epoch));
       }
     }
     return epochs;
   }
 
+  /** Those that an epoch with this catalog leaves {@linkplain SinkTraces traces} for. */
+  public static List<Connector> toTrace(CatalogVersion catalog) {
+    return catalog.level().isAtLeast(Level.V8)
+        ? List.of()
+        : catalog.connectors().all().stream()
+            .filter(sink -> followsEachChange(sink, catalog))
+            .toList();
+  }
+
+  public static List<RelationId> tablesUnder(Connector sink, CatalogVersion catalog) {
+    Set<RelationId> inputs = new TreeSet<>();
+    catalog.find(sink.relation()).ifPresent(view -> catalog.addWithInputs(view.id(), inputs));
+    return inputs.stream()
+        .filter(input -> catalog.find(input).orElse(null) instanceof Relation.Table)
+        .toList();
+  }
+
+  /**
+   * Whether the kept changes up to an epoch may go for their age. Those from before an upgrade age
+   * only from then on, while a sink has yet to look whether it has delivered them.
+   */
+  public static boolean mayForgetThrough(long epoch, CatalogVersion catalog) {
+    return toTrace(catalog).isEmpty()
+        && catalog.connectors().all().stream()
+            .flatMap(sink -> sink.option(Option.UPGRADED_AT).stream())
+            .allMatch(at -> catalog.numbering().firstEpochFrom(Long.parseLong(at)) <= epoch);
+  }
+
   private static boolean followsEachChange(Connector sink, CatalogVersion catalog) {
     return sink.option(Option.START_VERSION).isPresent()
-        && !sink.isPaused()
         && catalog.find(sink.relation()).orElse(null) instanceof Relation.View;
   }
 

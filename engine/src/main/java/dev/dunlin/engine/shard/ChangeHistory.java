@@ -12,6 +12,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.api.SinkTraces;
 import dev.dunlin.engine.message.Tagged;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.segment.Layout;
@@ -168,6 +169,12 @@ final class ChangeHistory {
     }
   }
 
+  /** Adds an epoch to one of the {@link SinkTraces}, on the terms of {@link #keep}. */
+  void trace(RelationId trace, long epoch) {
+    Batch row = new BatchBuilder(List.of(Type.BIGINT), 1).add(1, epoch).build();
+    keep(trace, epoch, List.of(BatchCodec.encode(row)));
+  }
+
   /** To be called before the epoch is sealed in the tree. Says whether it had changes. */
   boolean finished(long epoch) {
     BatchBuilder rows = unfinished.remove(epoch);
@@ -201,7 +208,7 @@ final class ChangeHistory {
    */
   Optional<Iterable<Tagged>> between(
       RelationId relation, long after, long through, Watches watches) {
-    if (watches.keptFrom(relation) > after + 1
+    if ((!SinkTraces.isTrace(relation) && watches.keptFrom(relation) > after + 1)
         || Math.max(stored.discardedBefore(), toForget + 1) > after + 1) {
       return Optional.empty();
     }

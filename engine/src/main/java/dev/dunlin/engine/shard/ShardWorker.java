@@ -14,16 +14,19 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
+import dev.dunlin.engine.api.SinkTraces;
 import dev.dunlin.engine.message.Message;
 import dev.dunlin.engine.message.RoutedOutcome;
 import dev.dunlin.engine.message.Routes;
 import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.rules.SinkRules;
 import dev.dunlin.engine.rules.Watches;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
@@ -320,6 +323,7 @@ public final class ShardWorker {
               epochCatalog));
       changes.values().forEach(footprint::addChanges);
       showExpired(epoch, epochCatalog);
+      traceForSinks(epoch, changes, epochCatalog);
 
       feed(Routes.TABLE_STAGE, epoch);
       flow.setTime(epochCatalog.clock().micros());
@@ -409,7 +413,10 @@ public final class ShardWorker {
       if (!epochCatalog.watches().byRelation().containsKey(table)) {
         continue;
       }
-      if (!epochCatalog.catalog().level().isAtLeast(Level.V8) && isTooLargeToShow(table, epoch)) {
+      if (!epochCatalog.catalog().level().isAtLeast(Level.V8)
+          && expiresOver(OLD_STEP_BYTES_MAX, table, epoch)) {
+        // Format 7 logged steps that no heap could hold. Nobody is subscribed in their replay, and
+        // whoever resumes from before one has to take a new snapshot.
         history.forgetThrough(epoch, 0);
       } else {
         Steps expired = tables.expiredIn(table, epoch)::advance;
@@ -423,17 +430,24 @@ public final class ShardWorker {
     }
   }
 
-  /**
-   * Format 7 logged steps that no heap could hold. Nobody is subscribed in their replay, and
-   * whoever resumes from before one has to take a new snapshot.
-   */
-  private boolean isTooLargeToShow(RelationId table, long epoch) {
+  private void traceForSinks(long epoch, Map<RelationId, Batch> changes, EpochCatalog rules) {
+    for (Connector sink : SinkRules.toTrace(rules.catalog())) {
+      List<RelationId> read = SinkRules.tablesUnder(sink, rules.catalog());
+      if (read.stream().map(changes::get).anyMatch(rows -> rows != null && !rows.isEmpty())) {
+        history.trace(SinkTraces.ofWrites(sink), epoch);
+      } else if (read.stream().anyMatch(table -> expiresOver(0, table, epoch))) {
+        history.trace(SinkTraces.ofExpiries(sink), epoch);
+      }
+    }
+  }
+
+  private boolean expiresOver(long bytesMax, RelationId table, long epoch) {
     LongRead.Slices expired = tables.expiredIn(table, epoch);
     long[] bytes = {0};
-    for (boolean more = true; more && bytes[0] <= OLD_STEP_BYTES_MAX; ) {
+    for (boolean more = true; more && bytes[0] <= bytesMax; ) {
       more = expired.advance(rows -> bytes[0] += RowBytes.of(rows));
     }
-    return bytes[0] > OLD_STEP_BYTES_MAX;
+    return bytes[0] > bytesMax;
   }
 
   private void feed(int stage, long epoch) {

@@ -235,7 +235,7 @@ final class SinkWriter {
               relation,
               shift.database.subscribe(relation, OptionalLong.empty(), true, written + 2))) {
         Changes first = take(subscription.next());
-        UpgradeGap.check(first.version(), relation, shift);
+        UpgradeGap.check(written, first.version(), relation, shift);
         writeMissed(written, first.version(), missed, old);
         writeAfter(writeSnapshot(first, subscription, records, old), subscription, records);
       }

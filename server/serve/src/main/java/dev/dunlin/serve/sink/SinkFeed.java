@@ -10,6 +10,7 @@ import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,9 @@ public final class SinkFeed implements AutoCloseable {
 
   private static final Duration PAUSE_MAX = Duration.ofMinutes(5);
 
+  private static final List<String> GAP_STATES =
+      List.of(SqlState.VERSION_TOO_OLD, SqlState.SUSPENDED, SqlState.LIMIT_EXCEEDED);
+
   /** Without its dropped columns. */
   final Relation relation;
 
@@ -46,6 +50,7 @@ public final class SinkFeed implements AutoCloseable {
 
   private boolean isAtSnapshot;
   private long version;
+  private long deliveredVersion;
   private boolean isComplete = true;
   private long lastVersionToTake;
   private long endVersion = Long.MAX_VALUE;
@@ -58,6 +63,7 @@ public final class SinkFeed implements AutoCloseable {
     this.stored = stored;
     relation = DroppedColumns.hiddenIn(stored);
     isAtSnapshot = snapshot;
+    deliveredVersion = after.orElse(0);
     firstVersionToReport = host.database().status().version();
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
@@ -184,11 +190,22 @@ public final class SinkFeed implements AutoCloseable {
     while (!isAtSnapshot
         && changes.rows().isEmpty()
         && changes.complete()
-        && (version < firstVersionToReport || System.nanoTime() - deliveredAtNanos < IDLE_NANOS)) {
+        && (version < firstVersionToReport || System.nanoTime() - deliveredAtNanos < IDLE_NANOS)
+        && !hasMovedUpToGap()) {
       changes = take();
     }
     lastVersionToTake = isAtSnapshot ? version : host.database().status().version();
     return changes;
+  }
+
+  /** A try passes a gap only if it begins with that, so the versions before one must be saved. */
+  private boolean hasMovedUpToGap() {
+    try {
+      var _ = nextVersion();
+      return false;
+    } catch (SqlException end) {
+      return version > deliveredVersion && GAP_STATES.contains(end.state());
+    }
   }
 
   /** The delivery's next changes. A full one ends with the version that it is in. */
@@ -208,6 +225,7 @@ public final class SinkFeed implements AutoCloseable {
 
   void noteDelivered() {
     isAtSnapshot = false;
+    deliveredVersion = version;
     deliveredAtNanos = System.nanoTime();
     host.reportDelivered(version);
   }
@@ -232,7 +250,7 @@ public final class SinkFeed implements AutoCloseable {
     version = nextVersion();
     SinkLayout.check(host.connector(), stored, host.database().catalog());
     if (isAtSnapshot && isComplete) {
-      UpgradeGap.check(version, stored, host);
+      UpgradeGap.check(host.reportedVersion(), version, stored, host);
     }
     Changes changes = next.resultNow();
     next = subscription.next();

@@ -1,21 +1,8 @@
 package dev.dunlin.serve.sink;
 
-import dev.dunlin.core.ChangeCause;
-import dev.dunlin.core.Changes;
-import dev.dunlin.core.RelationId;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.ExpiryEffects;
-import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.connect.Option;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Set;
 
 /**
  * A view has no changes while an upgrade rebuilds it. A sink that wants each change passes that gap
@@ -50,70 +37,20 @@ public final class UpgradeGap {
         .isPresent();
   }
 
-  /** Call before a snapshot is delivered. If this throws, the next writer stalls at the gap. */
-  public static void check(long snapshotVersion, Relation view, SinkHost host) {
+  /**
+   * Call before a snapshot is delivered to a destination that has all up to {@code delivered}. If
+   * this throws, the next writer stalls at the gap.
+   */
+  public static void check(long delivered, long snapshotVersion, Relation view, SinkHost host) {
     String upgradedAt = host.connector().option(Option.UPGRADED_AT).orElse(null);
     if (upgradedAt != null
-        && mayHideRows(Long.parseLong(upgradedAt), snapshotVersion, view, host)) {
+        && new UnsentVersions(view, host)
+            .mayHideRows(delivered, Long.parseLong(upgradedAt), snapshotVersion)) {
       // An operator may have accepted the gap meanwhile.
       if (host.database().catalog().connectors().all().contains(host.connector())) {
         host.alter(SETTLED);
       }
       throw new SinkLayout.Changed();
     }
-  }
-
-  /**
-   * The snapshot shows all that one version has done, but not what a second, or the time, has
-   * undone. It also shows all that expiries have done, if those can only take rows away.
-   */
-  private static boolean mayHideRows(long upgradedAt, long end, Relation view, SinkHost host) {
-    Catalog catalog = host.database().catalog();
-    Numbering numbering = catalog.numbering();
-    long epoch = numbering.firstEpochFrom(upgradedAt);
-    // No client was served before versions had skipped.
-    while (numbering.isInDoubt(numbering.versionOf(epoch))) {
-      epoch++;
-    }
-    OptionalLong after = OptionalLong.of(numbering.versionOf(epoch));
-    RelationId live = catalog.findByOrigin(view.origin()).orElseThrow(SinkLayout.Changed::new).id();
-    Set<RelationId> inputs = new HashSet<>();
-    catalog.addWithInputs(live, inputs);
-    int versionsMax = inputs.stream().anyMatch(input -> isTimed(input, catalog)) ? 0 : 1;
-    Set<Long> changedIn = new HashSet<>();
-    Set<RelationId> changed = new HashSet<>();
-    boolean hasWrite = false;
-    for (RelationId input : inputs) {
-      if (!(catalog.find(input).orElse(null) instanceof Relation.Table table)) {
-        continue;
-      }
-      try (Subscription subscription = host.database().subscribe(table, after, false, 0)) {
-        Changes changes;
-        do {
-          changes = host.await(subscription.next());
-          if (!changes.rows().isEmpty() && changes.version() <= end) {
-            changedIn.add(changes.version());
-            changed.add(input);
-            hasWrite |= !changes.causes().stream().allMatch(ChangeCause.EXPIRY::equals);
-          }
-          if (hasWrite && changedIn.size() > versionsMax) {
-            return true;
-          }
-        } while (changes.version() < end);
-      } catch (SqlException error) {
-        if (error.state().equals(SqlState.VERSION_TOO_OLD)
-            || error.state().equals(SqlState.LIMIT_EXCEEDED)) {
-          return true;
-        }
-        throw error;
-      }
-    }
-    return changedIn.size() > versionsMax
-        && !new ExpiryEffects(catalog, changed).onlyRemoveRowsOf(live);
-  }
-
-  private static boolean isTimed(RelationId relation, Catalog catalog) {
-    return catalog.find(relation).orElse(null) instanceof Relation.View view
-        && Rels.isTimed(view.query());
   }
 }

@@ -125,7 +125,7 @@ public final class WebhookSink {
       RequestLimit limit) {
     try (SinkFeed feed = SinkFeed.snapshot(layout.since(), relation, host)) {
       long end = feed.nextVersion();
-      UpgradeGap.check(end, relation, host);
+      UpgradeGap.check(after, end, relation, host);
       try (SinkFeed missed =
           SinkFeed.missed(after, relation, host)
               .or(() -> SinkFeed.missed(layout.since() - 1, relation, host))
