@@ -175,6 +175,20 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aRefillSeesTheLastDigitsOfAFloat() throws Exception {
+    pair.there("ALTER DATABASE %s SET extra_float_digits = 0".formatted(pair.login("PGDATABASE")));
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, x REAL); INSERT INTO @ VALUES (1, 12345.67)");
+    pair.sinkToTable("@", "");
+    String all = "SELECT (x::float8 * 100)::int FROM @";
+    awaitSameThere(all);
+    pair.here("ALTER TABLE @ ADD n INT");
+    pair.awaitSink("@_s", "stalled", "");
+    pair.here("UPDATE @ SET x = 12345.71");
+    pair.there("ALTER TABLE @ ADD n INT");
+    awaitSameThere(all);
+  }
+
+  @Test
   void aRefillMovesARowToItsNewParentBeforeItDeletesTheOld() throws Exception {
     pair.here(
         "CREATE TABLE @ (id INT PRIMARY KEY, boss INT); INSERT INTO @ VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
