@@ -15,6 +15,22 @@ It left out guests, full and slow disks, lost syncs, connectors, backups, upgrad
 Two of its leads were then shown: [a delete that a late resume calls an expiry](bugs/late-resume-calls-a-delete-an-expiry.md), and [a resume from before a replace](bugs/resume-before-a-replace-loses-versions.md).
 One has not repeated: a small view's subscriber got `72000` in 1 of about 55 rebuilds after a change of retention, 16 s after a kill.
 
+## With guests, large clusters and failing disks
+
+Another independent tester (a model) made 13 records at `6170cfed`, with about 55,000 writes in all. Nodes had TLS and network namespaces of their own, on five saturated cores. None showed saved data lost, doubled or torn.
+
+| records | nodes | faults | checks that held |
+|---|---|---|---|
+| 14,247 writes and 6,949 reads | 36 to 38, with guests | 10, among them a cut of a shard's three replicas, and spoiled folders | 40 of 41 |
+| 725 writes | 5 that grew to 68 | 63 joins, then 6 and 4 kills at once | 42 of 42 |
+| Four, with 16,869 writes | 5 to 7 | Full, slow, hung and dead disks, and 95 power cuts that lost unsynced data | 197 of 198 |
+| Seven, of writes, definitions and migrations | 3 to 9 | Overlapping kills, pauses, cuts, joins and drains | 367 of 370 |
+
+Four of the five misses are B8: on those cores the p99 was 2.3 to 7.6 s. In the fifth, a starved node stood aside for longer than the checker's 120 s, and then came back by itself.
+The tester then let one node in eight do so in the two large records, and gave those more time to recover.
+The records' errors led to [a transaction that outlived its new table](bugs/transaction-outlives-its-new-table.md). They left out the Java client, connectors, backups and upgrades.
+A tester of those compared about 10,000 versions of Java subscribers, PostgreSQL sinks and webhooks under faults, and none differed. Its scripts found seven bugs with rare triggers.
+
 ## The scripts of the reports against `5074c773`
 
 Their 232 cases ran once at `8fce4ad7`, without their controls. 224 passed.
