@@ -10,4 +10,4 @@
 
 **Test.** `namesake_in_another_schema_stalls_sources` among the fixed known issues, with real Debezium.
 
-**Cost.** A source of another schema with a renamed topic, no `database_table` and no checks is not waited for.
+**Cost.** A source of another schema with a renamed topic, no `database_table` and no checks was not waited for, until it [learned its table](guessed-table-tears-transactions.md).

@@ -229,6 +229,22 @@ class SourceFamilyTest {
   }
 
   @Test
+  void soDoThoseThatKnowNoTableEvenBeforeTheirFirstEvents(Rig rig) throws Exception {
+    Shop shop = new Shop(rig, "nameless", "_").create(1);
+    shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.end(1, 1, 1));
+    shop.awaitError("a", "has not come for \"nameless_b\"");
+    assertThat(rig.sql(shop.sums())).containsExactly("0|0");
+    shop.send(shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));
+    rig.awaitRows(shop.sums(), "5|-5");
+    for (int n = 2; n <= 10; n++) {
+      shop.send(shop.event("b", 0, n, 1, 1, -5 * n), shop.end(n, 1, 1));
+      assertThat(rig.sql(shop.sums())).containsExactly("%d|-%<d".formatted(5 * n - 5));
+      shop.send(shop.event("a", 0, n, 1, 1, 5 * n));
+      rig.awaitRows(shop.sums(), "%d|-%<d".formatted(5 * n));
+    }
+  }
+
+  @Test
   void soDoThoseWhoseTablesAreNamedWithNoSchema(Rig rig) throws Exception {
     Shop shop = Shop.of(rig, "bare", 1);
     rig.sql("ALTER SOURCE bare_b SET (database_table = 'b')");
@@ -344,7 +360,7 @@ class SourceFamilyTest {
         createSource(
             name + "_" + table,
             table,
-            infix.equals(".public.") ? "" : ", database_table = 'public." + table + "'");
+            infix.equals(".") ? ", database_table = 'public." + table + "'" : "");
       }
       return this;
     }

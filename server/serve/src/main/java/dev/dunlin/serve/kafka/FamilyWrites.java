@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,7 +240,10 @@ final class FamilyWrites {
   }
 
   private static String namesOf(Set<Partition> partitions, SourceFamily family) {
-    return family.members().stream()
+    return Stream.concat(
+            family.members().stream(),
+            family.expected().stream().map(RenamedTopics.Expected::source))
+        .distinct()
         .filter(each -> each.partitions().stream().anyMatch(partitions::contains))
         .map(each -> "\"" + each.name() + "\"")
         .collect(Collectors.joining(", "));

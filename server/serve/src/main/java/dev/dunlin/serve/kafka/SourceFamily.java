@@ -6,14 +6,17 @@ import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * The sources that follow one Debezium connector. A transaction may have events in any of their
  * partitions, so one node reads them all, with a reader for each.
+ *
+ * @param expected those that may turn out to be members, or to follow another table than it seems
  */
-record SourceFamily(List<Member> members) {
+record SourceFamily(List<Member> members, List<RenamedTopics.Expected> expected) {
   /** Each takes a thread and its own connections. A source with more is in no family. */
   static final int PARTITIONS_MAX = 32;
 
@@ -43,7 +46,7 @@ record SourceFamily(List<Member> members) {
       return new Member(
           source.id(),
           source.name(),
-          tableKey(source.option(Option.DATABASE_TABLE).orElse(source.topic())),
+          tableOf(source),
           source.relation(),
           IntStream.range(0, source.partitions())
               .mapToObj(number -> new Partition(source.id(), number))
@@ -55,14 +58,25 @@ record SourceFamily(List<Member> members) {
   /** It has no members if the source can be in none. */
   static SourceFamily of(Connector source, Connectors connectors) {
     if (!admits(source)) {
-      return new SourceFamily(List.of());
+      return new SourceFamily(List.of(), List.of());
     }
     String prefix = prefixOf(source);
     return new SourceFamily(
         connectors.all().stream()
             .filter(other -> admits(other) && prefixOf(other).equals(prefix))
             .map(Member::of)
-            .toList());
+            .toList(),
+        RenamedTopics.expectedBy(source, connectors));
+  }
+
+  private static String tableOf(Connector source) {
+    Optional<String> given = source.option(Option.DATABASE_TABLE);
+    return tableKey(
+        given
+            .filter(name -> name.contains("."))
+            .or(() -> source.option(Option.EVENT_TABLE))
+            .or(() -> given)
+            .orElse(source.topic()));
   }
 
   /** When a source was created, or last told where to begin. It is 0 if that is not known. */
@@ -107,7 +121,7 @@ record SourceFamily(List<Member> members) {
 
   /** Whether a transaction can have events in several of its partitions. */
   boolean spansPartitions() {
-    return partitionCount() > 1;
+    return partitionCount() > 1 || !expected.isEmpty();
   }
 
   int partitionCount() {

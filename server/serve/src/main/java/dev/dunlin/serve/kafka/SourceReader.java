@@ -244,12 +244,10 @@ final class SourceReader {
     return outcome;
   }
 
-  /** Logs the connector's prefix, if a transaction's event shows that the topic's name lacks it. */
+  /** Logs the connector's prefix and the table, if an event shows that the topic was renamed. */
   private boolean joinsAnotherFamily() {
     TransactionMark event = transactions.newest();
-    return event != null
-        && event.order() != 0
-        && logAny(SourceFamily.optionsFor(source, event.prefix()));
+    return event != null && logAny(RenamedTopics.optionsFor(source, event));
   }
 
   /** Says whether there was anything to log. The batch is then read again. */

@@ -71,6 +71,18 @@ final class Whereabouts {
         member.partitions().forEach(partition -> searchEarlier(partition, quietMillis));
       }
     }
+    // Such a source joins once it reads its part. It may never read one from before its start.
+    for (RenamedTopics.Expected other : family.expected()) {
+      boolean mayHavePart =
+          end == null
+              || end.countOf(other.table()) > 0
+              || other.table().equals(asker.source.table());
+      if (mayHavePart
+          && committedMillis
+              >= Math.max(other.source().joinedMillis(), asker.source.joinedMillis())) {
+        awaited.addAll(other.source().partitions());
+      }
+    }
   }
 
   /** A partition has no more earlier events if it has a later one, or was drained late enough. */

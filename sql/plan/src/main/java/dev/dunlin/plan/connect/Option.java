@@ -64,6 +64,8 @@ public enum Option {
   JOINED_MILLIS(Use.LEARNED),
   /** The {@code topic.prefix} of a Debezium connector that renames this source's topic. */
   TOPIC_PREFIX(Use.LEARNED),
+  /** The schema and the table that the first event of such a topic has named. */
+  EVENT_TABLE(Use.LEARNED),
   TABLE_BASELINE(Use.LEARNED),
   PAST_FAULT(Use.LEARNED),
   EARLIER_CHANGES(Use.LEARNED),
