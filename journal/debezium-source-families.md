@@ -31,4 +31,5 @@ A transaction of 2,000 rows in each of six tables did not fit the memory. Its re
 
 - Transactions that share no partition are each whole, but may show in another order than the database's.
 - Only PostgreSQL's events say which of two transactions is the later. With another database, a new source waits for the other topics to be drained, and repeats that begin within a transaction should stall it until parts are accepted. No other database was tried.
+- A source that is behind at the upgrade stalls if Kafka has lost the other's last event (`older_source_waits_for_a_lost_event`). Earlier releases saved neither that event's transaction nor its time, so a part that was saved looks like one that has yet to come. To go on would tear the latter. No fix was tried.
 - A connector that starts within a transaction kept its counts in a run with Debezium 3.7.1. In case another counts anew, an `END` with too low a count is believed only once the partitions have been drained 1 s after it.

@@ -22,6 +22,8 @@ We first sought 5 s before the transaction's last event. A test whose `END` had 
 | Skip an event only if the topic has an equal one before it | Built, as `ResentEvents`. A second consumer walks the originals in step with the repeats. It needs no saved state, and no other database or snapshot can deceive it |
 
 Only PostgreSQL's events have `source.sequence`, without which two equal events may both be true. Other databases' rows still pass through earlier values.
+A fixer (a model) tried to skip any event that has an equal one before it, with the same transaction id and order. `repeats_of_other_databases_show` then passed. But if the first sending had a gap, as in 2 and then 1, 2, the row kept the value of 1 for good, so that was taken out again.
+It would be safe to skip a stretch only once all of it has come again. That needs a look ahead, and was not built.
 
 **Stalls.** A stall saves none of its transaction. With two bad corrections in one, `skip_corrections` would have gone back and forth, so it also covers its transaction's earlier records.
 

@@ -21,3 +21,7 @@ A transaction waits up to 2 s for a quiet source of its table, and stalls with a
 ## What is left
 
 `other_source_deletes_a_moved_row`: the row is inserted first, and deleted in a later transaction. The delete has only a key, and a row does not store which source wrote it.
+
+A fixer (a model) tried to widen the rule for old events: a delete leaves any row whose key the other's topic has stored last, however long ago. That kept the moved row, and was taken out again.
+A table that is renamed has its inserts in the old topic and its deletes in the new one, and a test of that kept a deleted row. The rule would also read the other's whole topic at each start, and fail once that has lost the insert.
+A store of each row's source would end those two faults, but not the first. It was not built.
