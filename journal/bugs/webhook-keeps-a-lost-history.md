@@ -14,3 +14,6 @@ A snapshot after every cold start would also cover volume snapshots. It was not 
 **Cost.** A snapshot or a stall after each of those commands, even if nothing was lost.
 
 **What is left.** Volume snapshots that are put back without `accept-copy` look like a power cut, and a receiver cannot be asked what it has. `webhook_keeps_a_lost_history` shows it.
+
+**A later attempt.** A fixer (a model) added the version of the last cold start to the history's name. That test then passed. But with no rollback, each of two plain restarts also sent a snapshot in place of the changes, as sinks of alerts would stall.
+That loses versions at every restart, to mend a rare rollback, so it was dropped. The folders are the same in both cases, so no rule within the cluster can do better. A fix needs receivers that answer with their version.

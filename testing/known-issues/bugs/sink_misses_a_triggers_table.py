@@ -1,4 +1,4 @@
-"""A sink writes to a view whose trigger fills a table. After a truncate, that table must be filled again."""
+"""A sink writes to a view that reads its table through a function. After a truncate, that table must be filled again."""
 
 from rig import until
 from scenes.pair import Pair
@@ -8,7 +8,7 @@ def run(cluster, query):
     pair = Pair(cluster)
     pair.postgres.must(
         "CREATE TABLE kept (id int PRIMARY KEY)",
-        "CREATE TABLE other (id int PRIMARY KEY)",
+        "CREATE FUNCTION all_kept() RETURNS TABLE (id int) LANGUAGE sql AS 'TABLE kept'",
         f"CREATE VIEW copy AS {query}",
         """CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql
            AS 'BEGIN INSERT INTO kept VALUES (NEW.id); RETURN NEW; END'""",
@@ -24,7 +24,7 @@ def run(cluster, query):
 
 
 def test(cluster):
-    run(cluster, "TABLE other")
+    run(cluster, "SELECT * FROM all_kept()")
 
 
 def test_control(cluster):

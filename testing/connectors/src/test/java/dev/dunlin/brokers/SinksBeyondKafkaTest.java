@@ -315,6 +315,22 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aViewThatHidesWhatItsTriggerWritesStallsItUntilItReadsThat() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1)");
+    pair.there(
+        """
+        CREATE TABLE kept (id INT PRIMARY KEY); CREATE TABLE other (id INT); CREATE VIEW @ AS TABLE other;
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO kept VALUES (new.id); RETURN new; END';
+        CREATE TRIGGER keep INSTEAD OF INSERT ON @ FOR EACH ROW EXECUTE FUNCTION keep()\
+        """);
+    pair.sinkToTable("@", "");
+    awaitStall("does not show the rows");
+    assertThat(pair.there("TABLE kept")).isEmpty();
+    pair.there("CREATE OR REPLACE VIEW @ AS TABLE kept");
+    awaitSameThere("TABLE @");
+  }
+
+  @Test
   void aRefillThroughAViewCascadesIntoNoOtherTable() throws Exception {
     sinkThroughViews();
     pair.there(

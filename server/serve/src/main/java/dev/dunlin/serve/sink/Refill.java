@@ -52,10 +52,7 @@ final class Refill {
    * compared, since 1.0 equals 1.00, NULL equals nothing, and JSON has no equality.
    */
   void apply(List<String> identity) throws SQLException {
-    boolean isView =
-        database
-            .run("SELECT 1 FROM pg_class WHERE oid = ?::regclass AND relkind = 'v'", table)
-            .isPresent();
+    boolean isView = database.isView(table);
     if (isView) {
       place = "0, ROW(%s)::text COLLATE \"C\"".formatted(String.join(", ", identity));
     }

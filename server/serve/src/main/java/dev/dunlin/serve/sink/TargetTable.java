@@ -59,6 +59,11 @@ final class TargetTable {
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
+  /** Whether nothing has been deleted since the last insert, so that the table must have a row. */
+  private boolean endsWithInsert;
+
+  private boolean isKnownToShowRows;
+
   /** Of the version that is being applied. */
   private boolean isInParts;
 
@@ -113,9 +118,28 @@ final class TargetTable {
   /** Ends a delivery. {@code last} is the bookmark of the one before. */
   void finish(TableBookmark last) throws SQLException {
     flush();
-    if (refill == null) {
-      return;
+    if (refill != null) {
+      applyRefill(refill, last);
+      refill = null;
     }
+    if (endsWithInsert && !isKnownToShowRows) {
+      checkShowsRows();
+      isKnownToShowRows = true;
+    }
+  }
+
+  /**
+   * A view's trigger may put rows where the view does not look. The sink could then neither change
+   * them nor see their loss, and each refill would insert them all again.
+   */
+  private void checkShowsRows() throws SQLException {
+    if (database.isView(quotedName) && !database.hasRows(quotedName)) {
+      throw new SQLException(
+          "The view does not show the rows that are inserted into it. Have it read them.");
+    }
+  }
+
+  private void applyRefill(Refill filled, TableBookmark last) throws SQLException {
     // Another table numbers its columns anew.
     List<Integer> written =
         last.table().equals(Long.toString(shape.oid())) ? last.columns() : List.of();
@@ -124,8 +148,7 @@ final class TargetTable {
         all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();
     List<Integer> identity =
         (needsPairs() ? Optional.of(indexed) : key).filter(known::containsAll).orElse(known);
-    refill.apply(identity.stream().map(columns::get).toList());
-    refill = null;
+    filled.apply(identity.stream().map(columns::get).toList());
     // A column that the relation has lost must not keep its old values.
     for (Map.Entry<String, TargetShape.Column> column : shape.columns().entrySet()) {
       int number = column.getValue().number();
@@ -180,6 +203,7 @@ final class TargetTable {
             update(rows, row, successor.getAsInt());
           } else {
             hasDeleted = true;
+            endsWithInsert = false;
             add(
                 new Step(
                     "DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)), false));
@@ -262,6 +286,7 @@ final class TargetTable {
   }
 
   private void insert(Batch rows) throws SQLException {
+    endsWithInsert |= !rows.isEmpty();
     if (!rows.isEmpty() && mayHaveCascadedWrongly()) {
       throw new SQLException(
           "A delete could cascade from a row that comes back, so the table is filled again.");
