@@ -11,4 +11,14 @@ Holding the version on all shards meanwhile was not tried, since one slow read w
 
 **Test.** `IndexReadsTest.aReadWhosePlanningOutlivesItsVersionIsAnswered`, which failed before. The script of the known issue passes too.
 
-**Cost.** Such a read asks all shards, and without probes it may get `54000`. By the code, one that reads its version or a table's horizon still fails if merely splitting its plan takes over 5 s.
+**Cost.** Such a read asks all shards, and without probes it may get `54000`.
+
+## Many conditions
+
+A fixer (a model) who looked for the rest found that a join with 38,000 conditions got `57P03` after a minute, whatever it selected. `FilterPushdown` looked each condition up in a list of the others.
+It now asks the condition itself, which gives the same plan. A like read then took 5 s on real nodes. No test covers that, since only its time differs.
+
+## What is left
+
+A read whose plan rests on its version still fails if merely splitting it takes over 5 s: the known issue `long_planning_outlives_its_version`. Its values would have to be put into the split plan, and not before.
+Any read fails if the choice of its indexes takes over a minute.

@@ -40,4 +40,4 @@ A quota before the commit was not built: it would refuse transactions that work 
 
 ## What is left
 
-Rows stay in the receipt for the day if their table does not exist yet as the commit is applied. So do all answers that a restore has loaded. While its table lives, nothing frees an answer early, since its repeat is promised.
+Rows stay in the receipt for the day if their table does not exist yet as the commit is applied. So do all answers that a restore has loaded: the known issue `restored_answers_keep_their_disk`, in which 70 MB stayed after the `DROP`. While its table lives, nothing frees an answer early, since its repeat is promised.

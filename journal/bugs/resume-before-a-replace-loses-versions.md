@@ -6,7 +6,12 @@
 
 **Cause.** The name is bound to the newest view, whose columns the client is told. `Subscriber.checkResumable` then refuses any version with other columns.
 
-**Fix.** Open. None was tried. The catalog would have to keep the former columns, and `SUBSCRIBE` be described by its version.
+**Fix.** Open. The error now says which versions were left out. Two fixes were weighed against the code, and not built.
+
+| option | |
+|---|---|
+| Send those versions, whose changes are kept | The catalog would have to store the former columns. A prepared `SUBSCRIBE ... AFTER $1` is described before its version is known, so it could not take them |
+| Give `72000`, as for any gap | Sinks and `SubscriberMigrationsTest` rely on `42804` there, and it sends no more |
 
 **Test.** `resume_before_a_replace_loses_versions`, which is expected to fail.
 

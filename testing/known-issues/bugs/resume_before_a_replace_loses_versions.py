@@ -31,6 +31,7 @@ def run(cluster, columns):
     cluster.must(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT {columns} FROM pay WHERE amount > 200")
     late = Follower(cluster, f"AFTER {start}")
     until(lambda: late.ended.done() or len(late) == 3, 20)
+    assert late == live or "have not been sent" in str(late.ended.exception())
     expect(
         late == live,
         f"a live subscriber got {live}, and a resumed one {late}, {late.ended.done() and late.ended.exception()}",

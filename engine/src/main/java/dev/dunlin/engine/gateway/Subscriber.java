@@ -465,9 +465,15 @@ final class Subscriber {
       return;
     }
     if (!then.origin().equals(relation.origin())) {
-      throw Violations.columnsChanged(
-          relation.name(),
-          gatewayContext.numbering().versionOf(queryVersions.endOf(then.origin()).orElseThrow()));
+      long switched = queryVersions.endOf(then.origin()).orElseThrow();
+      SqlException error =
+          Violations.columnsChanged(
+              relation.name(), gatewayContext.numbering().versionOf(switched));
+      throw given + 1 >= switched
+          ? error
+          : error.withDetail(
+              "Any changes between version %d and that one have not been sent. %s"
+                  .formatted(gatewayContext.numbering().versionOf(given), error.detail()));
     }
     if (then.firstVersion() > given) {
       throw Violations.notKept();

@@ -64,7 +64,7 @@ public final class FilterPushdown {
   /** As {@link #push}, for conjuncts of which some may have to stay here. */
   private Rel hold(Rel rel, List<Expr> conjuncts, List<Expr> held) {
     List<Expr> staying = conjuncts.stream().filter(this::stays).distinct().toList();
-    List<Expr> moving = conjuncts.stream().filter(part -> !staying.contains(part)).toList();
+    List<Expr> moving = conjuncts.stream().filter(part -> !stays(part)).toList();
     Rel rows = push(rel, moving, Lists.concat(held, staying));
     // In one AND, an error would win over a NULL that leaves the row out.
     return filter(staying.size() > 1 ? filter(rows, copies(staying)) : rows, staying);
