@@ -17,7 +17,8 @@ A view that is too large for a one-off query is counted in up to 256 slices, by 
 
 Slices do not help if no column of the view reaches below its large step, as in a total over many groups. Such a view was still judged on the saved rows, and so were all later views of its commit.
 
-**Fix.** That commit now gets `54000`, and saves nothing. Spared are a view that reads none of the written tables, one whose plan stays the same, and a commit whose views only a migration binds again.
+**Fix.** That commit now gets `54000`, and saves nothing. Spared are a view that reads none of the written tables, one whose plan stays the same, and one that only a migration binds again.
+The first fix decided the last for the whole commit, so an unrelated replace got a widening refused. An independent tester (a model) found that.
 
 **Test.** `OvertakenStatementsTest.oneThatIsTooLargeEvenInSlicesIsRefusedAndSavesNothing`, which failed before.
 

@@ -377,7 +377,14 @@ class OvertakenStatementsTest {
       assertThat(rows(db, "SELECT x, n FROM v, t")).containsExactly("250|250");
       run(author, replace.formatted("500.0 / max(n)"));
       run(author, "UPDATE t SET n = 2;" + replace.formatted("500.0 / max(n)"));
+      String rename = "; ALTER TABLE v RENAME TO w";
+      assertThat(outcome(author, "UPDATE t SET n = 0;" + replace.formatted("5 / max(n)") + rename))
+          .containsExactly("54000");
       run(author, "UPDATE t SET n = 1; ALTER TABLE t ALTER id TYPE bigint");
+      run(author, replace.formatted("500.0 / count(n)"));
+      String unrelated = "CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT id FROM t WHERE id > ";
+      run(author, unrelated + 0);
+      run(author, "UPDATE t SET n = 3; ALTER TABLE t ALTER n TYPE bigint;" + unrelated + 1);
     }
   }
 

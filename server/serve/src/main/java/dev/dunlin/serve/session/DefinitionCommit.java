@@ -92,11 +92,7 @@ final class DefinitionCommit {
   }
 
   private ReplacesOverWrites replaces(Catalog whole) {
-    return new ReplacesOverWrites(
-        session,
-        whole,
-        pending.visible(whole),
-        pending.steps().stream().anyMatch(step -> step.definition() instanceof Definition.Replace));
+    return new ReplacesOverWrites(session, whole, pending.visible(whole), pending.replacedViews());
   }
 
   private void tryOnce(

@@ -32,9 +32,9 @@ import java.util.Set;
  *
  * @param saved the cluster's catalog
  * @param draft the transaction's
- * @param editsQuery false if only migrations bind its views again, which keep their meaning
+ * @param edited the views that its replaces reach. A migration keeps the others' meaning
  */
-record ReplacesOverWrites(Session session, Catalog saved, Catalog draft, boolean editsQuery) {
+record ReplacesOverWrites(Session session, Catalog saved, Catalog draft, Set<String> edited) {
   private static final int SLICED_COLUMNS_MAX = 4;
 
   /** Each slice scans the tables anew. One that is too large is cut in four, down to a 256th. */
@@ -60,7 +60,9 @@ record ReplacesOverWrites(Session session, Catalog saved, Catalog draft, boolean
     for (Relation.View view : views) {
       Optional<ErrorCount> after = countOverWrites(view);
       if (after.isEmpty()) {
-        if (editsQuery && readAny(List.of(view), written) && changesWorkingQuery(view)) {
+        if (edited.contains(view.name())
+            && readAny(List.of(view), written)
+            && changesWorkingQuery(view)) {
           throw tooLarge(view);
         }
         areAllJudged = false;

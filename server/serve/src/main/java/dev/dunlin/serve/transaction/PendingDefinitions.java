@@ -270,6 +270,21 @@ public final class PendingDefinitions {
         scope);
   }
 
+  /** The materialized views that it replaces, and those over them, by the names that it leaves. */
+  public Set<String> replacedViews() {
+    Set<String> names = new HashSet<>();
+    for (Step step : steps) {
+      if (step.definition() instanceof Definition.Replace replace) {
+        replace.views().forEach(view -> names.add(view.name()));
+      } else if (step.definition() instanceof Definition.Migrate migrate
+          && migrate.migration().newName().isPresent()
+          && names.remove(migrate.migration().name())) {
+        names.add(migrate.migration().newName().get());
+      }
+    }
+    return names;
+  }
+
   public boolean rebuildsViewsOver(RelationId table) {
     return steps.stream()
         .anyMatch(step ->
