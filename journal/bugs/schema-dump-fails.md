@@ -13,3 +13,8 @@ Calls of functions get their schemas, `pg_depend` lists functions and the keys t
 **Test.** `DumpTest`. Its cases that expected a refusal now expect a dump that PostgreSQL refuses. The tester had seen the three new cases that load fail.
 
 **Cost.** An author learns that a dump does not load only when it is loaded, as in `5074c773`. A dump binds each grouped view once more.
+
+## Views over quoted bodies
+
+An independent tester (a model) found that this fix marked a view that calls a function `AS '...'` with a bare table's name, so its dump did not load. The check has no search path, and looked that name up too.
+It now gives such bodies their stored inputs, since they are dumped as written. `DumpTest.aDumpHasFunctionsAndGrants` failed before.

@@ -27,4 +27,5 @@ A wrong guess was that the gateway's copy of the shards' rows was to blame. They
 ## What is left
 
 With `ORDER BY` or `LIMIT`, and in a write, those columns decide which rows come first, so they cannot go. That is `filter_on_a_series_is_too_large`.
+An independent tester (a model) found the same refusal under `array_agg`, which needs the order too, and with a second series: `second_series_is_too_large`. No fix was tried for those.
 Running the series and its filter on the shards is untried. It would send more wherever the filter keeps many elements.

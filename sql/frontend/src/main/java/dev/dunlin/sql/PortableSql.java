@@ -195,6 +195,8 @@ public record PortableSql(BindContext context) {
       Relation view, String sql, Predicate<List<PlainView.Input>> accepts) {
     Binding binding = binding();
     binding.plainViews().keepInputs();
+    // A quoted body is dumped as written, and its callers bring their own search paths.
+    binding.plainViews().trustQuotedBodies();
     if (view.kind() == Relation.Kind.FUNCTION) {
       var function = new SqlFunction((PlainView) inUtc(view, sql, List.of()));
       var _ = new UserFunctions(binding).tryOut(function);

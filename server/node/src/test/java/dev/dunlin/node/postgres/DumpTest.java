@@ -132,13 +132,14 @@ class DumpTest {
         CREATE FUNCTION fee(n INT, INT) RETURNS NUMERIC STRICT RETURN coalesce(n, 5) / $2;
         CREATE FUNCTION net_of(k INT) RETURNS INT RETURN (SELECT net FROM pay WHERE id = k);
         CREATE FUNCTION word() RETURNS TEXT LANGUAGE SQL AS 'SELECT ''a'' || count(*) FROM pay';
+        CREATE VIEW worded AS SELECT word();
         ALTER TABLE pay RENAME net TO old; CREATE TABLE t (id SERIAL);
         GRANT USAGE ON SCHEMA s TO PUBLIC; GRANT SELECT, INSERT ON t TO PUBLIC\
         """);
     try (Connection postgres = PostgresServer.shared().connect()) {
       loadInto(postgres);
       run(postgres, "SET search_path = s");
-      String calls = "SELECT fee(9, 2), fee(NULL, 1), net_of(1), word()";
+      String calls = "SELECT fee(9, 2), fee(NULL, 1), net_of(1), word(), (TABLE worded)";
       assertThat(rows(postgres, calls)).isEqualTo(rows(db, calls));
       assertThat(
               rows(

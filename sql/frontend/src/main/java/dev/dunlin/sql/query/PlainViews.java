@@ -98,6 +98,11 @@ public final class PlainViews {
     keepsInputs = true;
   }
 
+  /** Quoted bodies read their stored inputs, whatever this session's search path would find. */
+  public void trustQuotedBodies() {
+    isRebinding = true;
+  }
+
   boolean keepsInputs() {
     return keepsInputs;
   }
