@@ -20,6 +20,7 @@ The first sample sized its arc by a scan's cost, which counts a wide row as hund
 **What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed. A sample can miss a few very wide rows, and window functions are not sampled. Then subscribers get `55000` as before. `expiry_of_a_partition_ends_subscription` shows that with 150,000 rows, and not with 60,000.
 A view that shows no time, such as a count by merchant, still gets its whole difference as `delete` with the cause `query`. To part the expiry from the missed writes would need the view at the expiry's version, which no rebuild computes.
 The whole difference could be named if no table had been written meanwhile, but only each shard's memory knows that.
+Ending those subscriptions with `55000` instead was weighed, and not built. It would bring this bug back for every copy of such a view, which is right today. So `flooding_expiry_is_called_a_delete` stays open.
 
 **Test.** `LargeExpiryTest`.
 

@@ -15,7 +15,11 @@ def check(cluster, *reads):
 
 
 def test(cluster):
-    check(cluster, "SELECT id, g " + SEARCH.format(", generate_series(1, 2) g"), "SELECT array_agg(id) " + SEARCH.format(""))
+    check(
+        cluster,
+        "SELECT id, g " + SEARCH.format(", generate_series(1, 2) g"),
+        "SELECT array_agg(id) " + SEARCH.format(""),
+    )
 
 
 def test_control(cluster):
