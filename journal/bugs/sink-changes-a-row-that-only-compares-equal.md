@@ -7,6 +7,7 @@
 **Cause.** The sink found rows by the target's `=`, and checked only that a statement had met some row.
 
 **Fix.** A text must also be the same byte for byte, once it has the column's type. An update or delete that meets several rows starts a refill.
+At first each value was cast by the type's name, which a tester (a model) showed to need `USAGE` of its schema. Now only a type with a modifier is named.
 
 **Test.** `SinksBeyondKafkaTest.aChangeReachesNoRowThatOnlyComparesEqualThere`.
 

@@ -175,6 +175,33 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void rowsThatOnlyShareTheSinksKeyAreNotPaired() throws Exception {
+    pair.here("CREATE TABLE @ (id INT, card INT); INSERT INTO @ VALUES (1, 7), (2, 7)");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, card INT)");
+    pair.sinkToTable("@", ", key = 'card'");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there(
+        "CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO notes VALUES (1), (2)");
+    pair.here("BEGIN; DELETE FROM @ WHERE id = 1; INSERT INTO @ VALUES (3, 7); COMMIT");
+    awaitSameThere(all);
+    assertThat(pair.there("TABLE notes")).containsExactly("2");
+  }
+
+  @Test
+  void aDeleteThatWouldCascadeToRowsThatStayStallsIt() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, boss INT); INSERT INTO @ VALUES (1, 1), (2, 1)");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON DELETE CASCADE)");
+    pair.sinkToTable("@", "");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.here("DELETE FROM @ WHERE id = 1");
+    awaitStall("refers to one that is gone");
+    pair.here("INSERT INTO @ VALUES (1, NULL)");
+    awaitSameThere(all);
+  }
+
+  @Test
   void aRefillSeesTheLastDigitsOfAFloat() throws Exception {
     pair.there("ALTER DATABASE %s SET extra_float_digits = 0".formatted(pair.login("PGDATABASE")));
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, x REAL); INSERT INTO @ VALUES (1, 12345.67)");

@@ -10,6 +10,9 @@ import java.util.List;
 final class Refill {
   static final String SNAPSHOT = "pg_temp.dunlin_snapshot";
   private static final List<String> CONFLICTS = List.of("23505", "23P01");
+  private static final String SELF_REFERENCES =
+      TargetShape.WITH_PARTS
+          + "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid IN (TABLE parts)";
   private static final int TRIGGER_ON_DELETE = 1 << 3;
 
   private final TargetDatabase database;
@@ -47,6 +50,14 @@ final class Refill {
         .isPresent();
   }
 
+  /** A table that refers to itself must get all its rows in one statement. */
+  static boolean suitsEmptyTable(TargetDatabase database, String table) throws SQLException {
+    return database
+        .run(
+            SELF_REFERENCES + " AND has_database_privilege(current_database(), 'TEMPORARY')", table)
+        .isPresent();
+  }
+
   /**
    * An old and a new row are the same if they agree in the columns of {@code identity}. Texts are
    * compared, since 1.0 equals 1.00, NULL equals nothing, and JSON has no equality.
@@ -57,12 +68,7 @@ final class Refill {
       place = "0, ROW(%s)::text COLLATE \"C\"".formatted(String.join(", ", identity));
     }
     findDifference(identity);
-    if (database
-        .run(
-            TargetShape.WITH_PARTS
-                + "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid IN (TABLE parts)",
-            table)
-        .isPresent()) {
+    if (database.run(SELF_REFERENCES, table).isPresent()) {
       applyDeletesLast(identity);
       return;
     }

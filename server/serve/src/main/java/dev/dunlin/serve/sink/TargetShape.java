@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlState;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -41,8 +40,11 @@ record TargetShape(long oid, String storage, Map<String, Column> columns, List<C
               FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
             'cascades', (
               SELECT coalesce(json_agg(json_build_object(
-                'isOwn', conrelid IN (TABLE parts),
-                'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey)))), '[]')
+                'referred', ARRAY(SELECT attname FROM unnest(confkey) WITH ORDINALITY k (attnum, nth)
+                  JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid ORDER BY nth),
+                'own', ARRAY(SELECT attname FROM unnest(conkey) WITH ORDINALITY k (attnum, nth)
+                  JOIN pg_attribute USING (attnum) WHERE attrelid = target AND conrelid = target AND confrelid = target ORDER BY nth))
+                ORDER BY oid), '[]')
               FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
             'columns', (
               WITH RECURSIVE typed AS (
@@ -58,8 +60,8 @@ record TargetShape(long oid, String storage, Map<String, Column> columns, List<C
   /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
   record Column(int number, long typeOid, int typeModifier, String type) {}
 
-  /** {@code columns} are those that it refers to. An own one leads to rows of the same table. */
-  record Cascade(boolean isOwn, Set<String> columns) {}
+  /** {@code own} are the columns that refer, if they are of the same table, and otherwise empty. */
+  record Cascade(List<String> referred, List<String> own) {}
 
   /** It holds until the transaction ends. The lock is that of any write. */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {

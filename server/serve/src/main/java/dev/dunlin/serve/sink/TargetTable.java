@@ -24,8 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -64,6 +62,12 @@ final class TargetTable {
 
   private boolean isKnownToShowRows;
 
+  /**
+   * Unique columns there, from which a delete cascades, and whose values a version can delete and
+   * insert again. Such a pair must be written as an update.
+   */
+  private Optional<List<Integer>> referred = Optional.empty();
+
   /** Of the version that is being applied. */
   private boolean isInParts;
 
@@ -95,6 +99,12 @@ final class TargetTable {
    */
   String lock(String layout) throws SQLException {
     shape = TargetShape.lock(quotedName, database);
+    List<String> names = fields.stream().map(Field::name).toList();
+    referred =
+        shape.cascades().stream()
+            .map(cascade -> cascade.referred().stream().map(names::indexOf).toList())
+            .filter(places -> !places.contains(-1) && key.filter(places::containsAll).isEmpty())
+            .findFirst();
     isInParts = false;
     hasDeleted = false;
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
@@ -105,7 +115,7 @@ final class TargetTable {
 
   /** All the relation's rows follow, and replace those that the table has. */
   void beginSnapshot() throws SQLException {
-    if (!database.hasRows(quotedName)) {
+    if (!database.hasRows(quotedName) && !Refill.suitsEmptyTable(database, quotedName)) {
       return;
     }
     if (Refill.givesWayToDelete(database, quotedName)) {
@@ -146,8 +156,7 @@ final class TargetTable {
     List<Integer> numbers = numbers();
     List<Integer> known =
         all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();
-    List<Integer> identity =
-        (needsPairs() ? Optional.of(indexed) : key).filter(known::containsAll).orElse(known);
+    List<Integer> identity = identity().filter(known::containsAll).orElse(known);
     filled.apply(identity.stream().map(columns::get).toList());
     // A column that the relation has lost must not keep its old values.
     for (Map.Entry<String, TargetShape.Column> column : shape.columns().entrySet()) {
@@ -191,28 +200,27 @@ final class TargetTable {
   void apply(Changes changes, Spool inserts) throws SQLException {
     Batch rows = changes.rows();
     isInParts |= !changes.complete();
-    UpdatePairs pairs = needsPairs() ? UpdatePairs.in(changes, indexed) : UpdatePairs.NONE;
+    UpdatePairs pairs = referred.map(by -> UpdatePairs.in(changes, by)).orElse(UpdatePairs.NONE);
     int[] isInsert = new int[rows.size()];
     for (int row = 0; row < rows.size(); row++) {
       switch (changes.ops().get(row)) {
         case INSERT -> isInsert[row] = pairs.isSuccessor(row) ? 0 : 1;
         case REPLACE -> update(rows, row, row);
         case DELETE, EXPIRE -> {
-          OptionalInt successor = pairs.successorOf(row);
-          if (successor.isPresent()) {
-            update(rows, row, successor.getAsInt());
-          } else {
+          if (!pairs.byDeleted().containsKey(row)) {
             hasDeleted = true;
             endsWithInsert = false;
-            add(
-                new Step(
-                    "DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)), false));
+            String condition = finding(rows, row) + hasNoOwnReferrer();
+            add(new Step("DELETE FROM %s WHERE %s".formatted(destination(), condition), false));
           }
         }
         case ERROR, CLEAR ->
             throw new SQLException(
                 "A row of the view is in error. A SELECT from the view gives the cause.");
       }
+    }
+    for (Map.Entry<Integer, Integer> pair : pairs.byDeleted().entrySet()) {
+      update(rows, pair.getKey(), pair.getValue());
     }
     Batch added = new Buckets(isInsert, 2).take(rows, 1);
     if (!changes.complete()) {
@@ -227,20 +235,39 @@ final class TargetTable {
     hasDeleted = false;
   }
 
-  /** With no key, an update comes as a delete and an insert, and that delete must not cascade. */
-  private boolean needsPairs() {
-    return key.isEmpty() && !indexed.isEmpty() && !shape.cascades().isEmpty();
+  /** The columns by which a refill finds a row again, unless those are all. */
+  private Optional<List<Integer>> identity() {
+    return referred
+        .filter(places -> key.map(own -> own.containsAll(places)).orElse(true))
+        .or(() -> key);
   }
 
-  /** Whether a delete of this version may have cascaded from a value that an insert brings back. */
-  private boolean mayHaveCascadedWrongly() {
-    Set<String> identity =
-        key.orElse(indexed).stream().map(c -> fields.get(c).name()).collect(Collectors.toSet());
-    return hasDeleted
-        && refill == null
-        && ((needsPairs() && isInParts)
-            || shape.cascades().stream()
-                .anyMatch(cascade -> cascade.isOwn() && !cascade.columns().equals(identity)));
+  /**
+   * More of a delete's condition. A cascade within the table would change rows that the relation
+   * still has. The delete then finds no row, and a refill decides.
+   */
+  private String hasNoOwnReferrer() throws SQLException {
+    StringBuilder condition = new StringBuilder();
+    for (TargetShape.Cascade cascade : shape.cascades()) {
+      if (refill == null && !cascade.own().isEmpty()) {
+        condition.append(
+            " AND NOT EXISTS (SELECT FROM %s r WHERE %s = %s AND %s IS DISTINCT FROM %3$s)"
+                .formatted(
+                    quotedName,
+                    rowOf("r", cascade.own()),
+                    rowOf(quotedName, cascade.referred()),
+                    rowOf("r", cascade.referred())));
+      }
+    }
+    return condition.toString();
+  }
+
+  private String rowOf(String table, List<String> names) throws SQLException {
+    StringJoiner row = new StringJoiner(", ", "(", ")");
+    for (String column : names) {
+      row.add(table + "." + database.quoted(column));
+    }
+    return row.toString();
   }
 
   private void update(Batch rows, int old, int now) throws SQLException {
@@ -287,7 +314,13 @@ final class TargetTable {
 
   private void insert(Batch rows) throws SQLException {
     endsWithInsert |= !rows.isEmpty();
-    if (!rows.isEmpty() && mayHaveCascadedWrongly()) {
+    // Pairs are found only within a part.
+    if (!rows.isEmpty()
+        && hasDeleted
+        && isInParts
+        && refill == null
+        && referred.isPresent()
+        && referred.equals(identity())) {
       throw new SQLException(
           "A delete could cascade from a row that comes back, so the table is filled again.");
     }
@@ -331,14 +364,17 @@ final class TargetTable {
     Type type = fields.get(column).type();
     String name = columns.get(column);
     String value = literal(rows, row, column);
-    if (RoundingCheck.isText(type) && Conversions.isCanonical(type)) {
-      // The column there may ignore case, by its type or its collation.
-      return "%s = %s AND %1$s::text COLLATE \"C\" = %2$s::%s::text"
-          .formatted(name, value, shape.of(fields.get(column)).type());
-    }
     // 1.0 equals 1.00, and json has no equality. The CASE gives the value its column's type there.
     String sameText =
         "%s::text = (CASE WHEN false THEN %1$s ELSE %s END)::text".formatted(name, value);
+    if (RoundingCheck.isText(type) && Conversions.isCanonical(type)) {
+      // The column there may ignore case, by its type or its collation. A CASE drops a modifier.
+      TargetShape.Column there = shape.of(fields.get(column));
+      return there.typeModifier() < 0
+          ? "%s = %s AND %s COLLATE \"C\"".formatted(name, value, sameText)
+          : "%s = %s AND %1$s::text COLLATE \"C\" = %2$s::%s::text"
+              .formatted(name, value, there.type());
+    }
     if (key.isPresent() || (Conversions.isCanonical(type) && !type.isJson())) {
       return type.equals(Type.JSON) ? sameText : name + " = " + value;
     }

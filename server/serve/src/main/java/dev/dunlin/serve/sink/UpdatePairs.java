@@ -6,23 +6,27 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 
-/** Pairs each deleted row with an inserted one that has the same values in some columns. */
+/**
+ * Pairs each deleted row with an inserted one that has the same values, and no NULL, in some
+ * columns.
+ */
 record UpdatePairs(Map<Integer, Integer> byDeleted, Set<Integer> successors) {
   static final UpdatePairs NONE = new UpdatePairs(Map.of(), Set.of());
 
   static UpdatePairs in(Changes changes, List<Integer> columns) {
     Map<List<Object>, Deque<Integer>> inserted = new HashMap<>();
     for (int row = 0; row < changes.rows().size(); row++) {
-      if (changes.ops().get(row) == ChangeOp.INSERT) {
+      if (changes.ops().get(row) == ChangeOp.INSERT
+          && !cells(changes, row, columns).contains(null)) {
         inserted.computeIfAbsent(cells(changes, row, columns), _ -> new ArrayDeque<>()).add(row);
       }
     }
-    Map<Integer, Integer> byDeleted = new HashMap<>();
+    Map<Integer, Integer> byDeleted = new LinkedHashMap<>();
     for (int row = 0; row < changes.rows().size(); row++) {
       ChangeOp op = changes.ops().get(row);
       if (op == ChangeOp.DELETE || op == ChangeOp.EXPIRE) {
@@ -33,11 +37,6 @@ record UpdatePairs(Map<Integer, Integer> byDeleted, Set<Integer> successors) {
       }
     }
     return new UpdatePairs(byDeleted, new HashSet<>(byDeleted.values()));
-  }
-
-  OptionalInt successorOf(int deleted) {
-    Integer row = byDeleted.get(deleted);
-    return row == null ? OptionalInt.empty() : OptionalInt.of(row);
   }
 
   boolean isSuccessor(int inserted) {

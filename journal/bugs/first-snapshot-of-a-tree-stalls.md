@@ -1,0 +1,13 @@
+# The first snapshot of a tree stalled
+
+**Found by** an independent tester (a model) of fixes to sinks.
+
+**How it showed.** A valid tree of over 256 kB never reached an empty table that refers to itself. Each try got `23503`. `5074c773` has it too.
+
+**Cause.** An empty table was filled by several inserts, in no order, and each was checked by itself.
+
+**Fix.** Such a table gets its first snapshot by way of the temporary table, in one statement. That needs the right `TEMPORARY`.
+
+**Test.** `fixed/test_first_snapshot_of_a_tree_stalls.py`.
+
+**Cost.** A second copy of that snapshot there, while it is written.
