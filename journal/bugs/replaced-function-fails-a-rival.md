@@ -10,6 +10,7 @@ A waiting definition that is bound again is compared with its first binding, by 
 Fetching it then worked out the transaction's draft, which bound the function again, without end. Any `GRANT` by another session did that too.
 
 **Fix.** A creation or a replace is bound again if a relation that it named has gone. The comparison fetches no draft.
+The first fix missed the views that a text of several statements starts early, which a rerun of the races showed.
 
 **Test.** `OvertakenStatementsTest.aViewOverAQuotedBodyEqualsItsQueryWhicheverOvertakesAReplace` and `aWaitingReplaceThatNamesNoTableIsBoundAgain`. Both failed before.
 

@@ -216,7 +216,11 @@ class OvertakenStatementsTest {
             CREATE FUNCTION pick(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT n FROM base WHERE id = 1 AND k > 0'
             """);
         String overtaken = (isTransaction ? "BEGIN; %s; COMMIT" : "%s").formatted(order.getFirst());
-        try (Connection author = connectTo(changingAtADefinition(order.getLast()))) {
+        Database database = changingAtADefinition(order.getLast());
+        // A text of several statements starts its views ahead of their turns.
+        try (Connection author =
+            OneSession.connect(
+                new ClientServer(database, database.memory()), "admin&preferQueryMode=simple")) {
           assertThat(outcome(author, overtaken)).isSubsetOf("0A000");
         }
         assertThat(outcome(db, "TABLE v")).as(overtaken).isIn(rows(db, query), List.of("42P01"));

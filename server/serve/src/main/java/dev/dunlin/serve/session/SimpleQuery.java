@@ -3,6 +3,7 @@ package dev.dunlin.serve.session;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.wire.Formats;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Statement;
@@ -107,7 +108,8 @@ public final class SimpleQuery {
     try {
       return session.runner().finish(view);
     } catch (SqlException error) {
-      if (!error.state().equals(SqlState.OUTDATED_PLAN)) {
+      // A replaced function or plain view looks like a dropped one.
+      if (!error.state().equals(SqlState.OUTDATED_PLAN) && !Violations.isDropped(error)) {
         throw error;
       }
       return command.bind(session, List.of(), Formats.TEXT).result();
