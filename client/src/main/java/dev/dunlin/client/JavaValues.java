@@ -94,13 +94,14 @@ public final class JavaValues {
       case SMALLINT, INTEGER, BIGINT -> whole(value);
       case NUMERIC -> decimal(type, value);
       case REAL, DOUBLE -> value instanceof Number number ? floatBits(type, number) : null;
-      case CHAR -> value instanceof CharSequence text ? type.padded(text.toString()) : null;
+      case CHAR, VARCHAR ->
+          value instanceof CharSequence text ? fitted(type, text.toString()) : null;
       case BYTEA -> value instanceof byte[] bytes ? ByteaCells.of(bytes) : null;
       case TIME ->
           value instanceof LocalTime time
               ? micros(Instant.EPOCH.plusNanos(time.toNanoOfDay()))
               : null;
-      case TEXT, VARCHAR, JSON, JSONB, ARRAY, INET, CIDR ->
+      case TEXT, JSON, JSONB, ARRAY, INET, CIDR ->
           value instanceof CharSequence text ? text.toString() : null;
       case UUID -> value instanceof UUID ? value : null;
       case DATE -> value instanceof LocalDate date ? Long.valueOf(date.toEpochDay()) : null;
@@ -125,6 +126,19 @@ public final class JavaValues {
           };
       case UNKNOWN -> null;
     };
+  }
+
+  /** As in SQL, spaces past a column's length are cut. */
+  private static String fitted(Type type, String text) {
+    if (type.precision() == Type.ANY) {
+      return text;
+    }
+    int end = text.length();
+    int excess = text.codePointCount(0, end) - type.precision();
+    for (; excess > 0 && text.charAt(end - 1) == ' '; excess--) {
+      end--;
+    }
+    return type.padded(text.substring(0, end));
   }
 
   private static @Nullable Long whole(Object value) {

@@ -55,6 +55,14 @@ class CellsTest {
   }
 
   @Test
+  void onlySpacesPastAColumnsLengthAreCut() {
+    for (Type type : List.of(Type.varchar(3), new Type(Type.Kind.CHAR, 3, Type.ANY))) {
+      assertThat(JavaValues.toCell(field(type), "😀     ")).isEqualTo("😀  ");
+      assertRefused("22001", () -> JavaValues.toCell(field(type), "a  b "));
+    }
+  }
+
+  @Test
   void javaValuesThatDoNotFitAreRefused() {
     assertRefused("22003", () -> JavaValues.toCell(field(Type.SMALLINT), 32768));
     assertRefused(

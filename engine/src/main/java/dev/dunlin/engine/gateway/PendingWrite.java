@@ -179,6 +179,9 @@ final class PendingWrite {
   private @Nullable SqlException rejection;
   private long wonEpoch;
 
+  /** Even one that changed no row may be the whole of a write that listed its keys. */
+  private boolean hasRecalledPiece;
+
   /** This is the costly part of a write, so it runs on the client's thread. */
   PendingWrite(
       SplitWrite split,
@@ -424,8 +427,10 @@ final class PendingWrite {
     boolean lacksCount =
         shardWrite.write.recallsListed()
             ? applied.to() != Command.Write.END && applied.returned().isEmpty()
-            : applied.touched().isEmpty();
-    if (shardWrite.write.report() == Command.Report.EARLIER_OUTCOME && lacksCount) {
+            : applied.touched().isEmpty() || !applied.unlisted().isEmpty();
+    boolean isRecall = shardWrite.write.report() == Command.Report.EARLIER_OUTCOME;
+    hasRecalledPiece |= isRecall;
+    if (isRecall && lacksCount) {
       rejected(Violations.unknownOutcome("its first try has left no count of its rows"));
     }
   }
@@ -475,6 +480,7 @@ final class PendingWrite {
     } else {
       boolean isInDoubt =
           (hasSavedRows() && terms.stage().isEmpty())
+              || (hasRecalledPiece && error.state().equals(SqlState.INVALID_PARAMETER))
               || (mayBeUnheard && DOUBTS.contains(error.state()));
       result.completeExceptionally(isInDoubt ? Violations.inPart(error) : error);
     }

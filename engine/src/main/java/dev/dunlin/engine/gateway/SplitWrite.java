@@ -12,6 +12,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.HashRange;
 import dev.dunlin.engine.rules.Horizons;
 import dev.dunlin.engine.shard.TrialMeter;
 import dev.dunlin.overlay.Ring;
@@ -119,9 +120,9 @@ record SplitWrite(
         isListed);
   }
 
-  /** How many distinct keys of {@link #order} a shard holds. */
-  long listedCount(Shard shard) {
-    return Arrays.stream(order.values()).filter(shard::holds).distinct().count();
+  /** How many distinct keys of {@link #order} are in a range. */
+  long listedCount(HashRange range) {
+    return Arrays.stream(order.values()).filter(range::holds).distinct().count();
   }
 
   SplitWrite withPlacesByKey() {
@@ -176,7 +177,7 @@ record SplitWrite(
           || (request.searched().isPresent()
               && request.searched().get().holds(first)
               && stretch.holds(first)
-              && (!recallsListed || listedCount(shards.get(s)) > 0))) {
+              && (!recallsListed || listedCount(HashRange.of(shards.get(s))) > 0))) {
         int[] places = buckets.rows(s);
         Arrays.setAll(places, row -> rows[places[row]]);
         shardWrites.add(new ShardWrite(this, shards.get(s), places, from));

@@ -6,6 +6,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.message.HashRange;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Mutation;
@@ -55,14 +56,17 @@ final class Tally {
       positions[row] = applied.position();
     }
     boolean isSearch = split.request().searched().isPresent();
-    if (isSearch && applied.touched().filter(hashes -> hashes.size() == 0).isPresent()) {
+    if (isSearch
+        && applied.unlisted().isEmpty()
+        && applied.touched().filter(hashes -> hashes.size() == 0).isPresent()) {
       idleVersion = Math.max(idleVersion, applied.position());
       return;
     }
     hasSavedRows = true;
     version = rows.length == 0 && !isSearch ? version : Math.max(version, applied.position());
     if (applied.touched().isEmpty()) {
-      rowCount += split.recallsListed() ? split.listedCount(shardWrite.shard) : rows.length;
+      rowCount +=
+          split.recallsListed() ? split.listedCount(HashRange.of(shardWrite.shard)) : rows.length;
       return;
     }
     long[] hashes = applied.touched().get().values();
@@ -71,6 +75,9 @@ final class Tally {
             .filter(row -> shardWrite.shard.holds(hashes[row]))
             .toArray();
     rowCount += own.length;
+    for (HashRange range : applied.unlisted()) {
+      rowCount += split.listedCount(range.intersect(HashRange.of(shardWrite.shard)));
+    }
     if (applied.returned().isPresent()) {
       returned.add(widened(applied.returned().get().gather(own, 0, own.length)));
       returnedHashes.add(

@@ -22,20 +22,27 @@ public sealed interface Outcome {
    * @param returned those rows, if the write asked for them
    * @param stage where the rows were put, if not in their table. They are saved only once that is
    *     committed, and show once it is gone
+   * @param unlisted where all keys of the write were touched, and {@code touched} has none. Only
+   *     the recall of a restored write gets any, so they are never stored
    */
   record Applied(
       long position,
       int to,
       Optional<LongColumn> touched,
       Optional<Batch> returned,
-      Optional<RelationId> stage)
+      Optional<RelationId> stage,
+      List<HashRange> unlisted)
       implements Outcome {
     public Applied(long position, int to, Optional<LongColumn> touched, Optional<Batch> returned) {
-      this(position, to, touched, returned, Optional.empty());
+      this(position, to, touched, returned, Optional.empty(), List.of());
     }
 
     public Applied in(RelationId other) {
-      return new Applied(position, to, touched, returned, Optional.of(other));
+      return new Applied(position, to, touched, returned, Optional.of(other), unlisted);
+    }
+
+    public Applied withUnlisted(List<HashRange> ranges) {
+      return new Applied(position, to, touched, returned, stage, ranges);
     }
   }
 
@@ -84,6 +91,12 @@ public sealed interface Outcome {
     switch (this) {
       case Applied applied -> {
         applied.stage().ifPresent(stage -> out.writeByte(8).writeInt(stage.number()));
+        if (!applied.unlisted().isEmpty()) {
+          out.writeByte(10)
+              .writeList(
+                  applied.unlisted(),
+                  (range, to) -> to.writeLong(range.first()).writeLong(range.last()));
+        }
         // Most pieces are the last, and outcomes are kept for long, so the end takes one byte.
         out.writeByte(1).writeLong(applied.position()).writeInt(Command.Write.END - applied.to());
         writeIfAny(
@@ -138,6 +151,14 @@ public sealed interface Outcome {
           throw new MalformedException("only rows can be staged");
         }
         yield applied.in(stage);
+      }
+      case 10 -> {
+        List<HashRange> ranges =
+            in.readList(from -> new HashRange(from.readLong(), from.readLong()));
+        if (!(read(in) instanceof Applied applied)) {
+          throw new MalformedException("only rows can be unlisted");
+        }
+        yield applied.withUnlisted(ranges);
       }
       default -> throw new MalformedException("unknown outcome " + tag);
     };

@@ -16,6 +16,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.ReceiptParts;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.HashRange;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.message.RoutedOutcome;

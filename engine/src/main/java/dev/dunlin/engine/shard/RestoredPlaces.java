@@ -5,6 +5,7 @@ import static dev.dunlin.engine.shard.OutcomeStore.longs;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.engine.message.HashRange;
 import dev.dunlin.engine.message.Question;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.connect.Connectors;

@@ -8,6 +8,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.HashRange;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.shard.OutcomeStore.Piece;
 import dev.dunlin.plan.Violations;
@@ -117,6 +118,9 @@ record RestoredWrite(HashRange range, Outcome outcome) {
       }
       saved.add(applied);
     }
+    if (piece.report() == Command.Report.EARLIER_OUTCOME && union(saved).equals(IN_PART)) {
+      return withUnlisted(met, saved);
+    }
     if (reportsRows) {
       return union(saved);
     }
@@ -137,6 +141,21 @@ record RestoredWrite(HashRange range, Outcome outcome) {
                         .contains(error.state()))
         ? all.getFirst().outcome
         : IN_PART;
+  }
+
+  /** A recall brings no keys, so its gateway counts those of the parts that list none. */
+  private static Outcome withUnlisted(List<RestoredWrite> met, List<Outcome.Applied> saved) {
+    Outcome listed = union(saved.stream().filter(part -> part.touched().isPresent()).toList());
+    return new Outcome.Applied(
+            lastPosition(saved),
+            Command.Write.END,
+            ((Outcome.Applied) listed).touched(),
+            Optional.empty())
+        .withUnlisted(
+            met.stream()
+                .filter(each -> ((Outcome.Applied) each.outcome).touched().isEmpty())
+                .map(RestoredWrite::range)
+                .toList());
   }
 
   /** Empty if the write touched all of these keys. */

@@ -17,6 +17,7 @@ import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.message.BackupBlock;
 import dev.dunlin.engine.message.BackupBlock.Kind;
 import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.message.HashRange;
 import dev.dunlin.engine.message.Outcome;
 import dev.dunlin.engine.rules.CatalogHistory;
 import dev.dunlin.engine.shard.OutcomeStore.Piece;

@@ -64,7 +64,8 @@ final class S3Place implements Place {
             .overrideConfiguration(settings ->
                 settings
                     .defaultProfileFile(ProfileFile.aggregator().build())
-                    .retryStrategy(retries -> retries.maxAttempts(ATTEMPTS_MAX)))
+                    .retryStrategy(retries ->
+                        retries.maxAttempts(ATTEMPTS_MAX).retryOnException(S3Place::isRace)))
             // Many stores refuse the SDK's trailing checksums, and the manifest has our own.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -126,6 +127,15 @@ final class S3Place implements Place {
   @Override
   public String toString() {
     return SCHEME + bucket + "/" + prefix;
+  }
+
+  /**
+   * S3 asks for another try of a conditional write that has met another, and the SDK makes none.
+   */
+  private static boolean isRace(Throwable failure) {
+    return failure instanceof S3Exception refusal
+        && refusal.awsErrorDetails() != null
+        && "ConditionalRequestConflict".equals(refusal.awsErrorDetails().errorCode());
   }
 
   private BackupException failed(String verb, String name, SdkException failure) {

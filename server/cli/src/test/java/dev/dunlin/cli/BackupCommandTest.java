@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.dunlin.backup.Backup;
 import dev.dunlin.backup.BackupManifest;
 import dev.dunlin.backup.Place;
@@ -16,6 +17,8 @@ import dev.dunlin.client.NodeChannel;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.serve.direct.BackupCall;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -344,6 +347,40 @@ class BackupCommandTest {
         assertThat(sql(cluster, "TABLE " + relation)).isEqualTo(sql(original, "TABLE " + relation));
       }
     }
+  }
+
+  @Test
+  void aWriteToS3IsRepeatedAfterAConflict() throws Exception {
+    AtomicLong puts = new AtomicLong();
+    byte[] conflict = "<Error><Code>ConditionalRequestConflict</Code></Error>".getBytes(UTF_8);
+    HttpServer store =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    store.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            if (puts.incrementAndGet() == 1) {
+              exchange.sendResponseHeaders(409, conflict.length);
+              exchange.getResponseBody().write(conflict);
+            } else {
+              exchange.sendResponseHeaders(200, -1);
+            }
+          }
+        });
+    store.start();
+    Map<String, String> settings =
+        Map.of(
+            "AWS_ENDPOINT_URL", "http://127.0.0.1:" + store.getAddress().getPort(),
+            "AWS_REGION", "us-east-1",
+            "AWS_ACCESS_KEY_ID", "test",
+            "AWS_SECRET_ACCESS_KEY", "test-secret");
+    try (Place place = Place.of("s3://backups/raced", settings)) {
+      place.create("started", new byte[1]);
+    } finally {
+      store.stop(0);
+    }
+    assertThat(puts).hasValue(2);
   }
 
   private LocalCluster start(String name, int nodes, String... options) throws IOException {

@@ -73,6 +73,18 @@ class NamesTest {
     assertThat(console.outcome(recall(2))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
   }
 
+  @Test
+  void aRecallDoesNotCallAWriteUnsavedThatChangedNothing() {
+    console.await(insert(1, 1, Optional.empty()));
+    Statement.Write write =
+        (Statement.Write) Console.bind(node(0), "INSERT INTO t VALUES (0) ON CONFLICT DO NOTHING");
+    Database.Write idle =
+        new Database.Write(
+            Optional.of(name(2)), write.table(), write.mutation(), false, Optional.empty(), false);
+    assertThat(console.await(node(0).write(idle)).rowCount()).isZero();
+    assertThat(console.outcome(recall(2))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+  }
+
   /** It has reached every shard, but was not sent as a search, so its outcomes list no rows. */
   @Test
   void aRecallMakesUpNoCountForAWriteThatLeftNone() {

@@ -365,6 +365,17 @@ class FailedRepeatsTest {
   }
 
   @Test
+  void anotherTransactionIsStillToldSoAfterAWidening() throws SQLException {
+    run(admin, "ALTER TABLE source ALTER id TYPE BIGINT");
+    run(admin, "BEGIN;" + name + "INSERT INTO t VALUES (1); COMMIT");
+    run(admin, "BEGIN;" + name);
+    try (PreparedStatement delete = admin.prepareStatement("DELETE FROM t WHERE id = ?")) {
+      delete.setInt(1, 1);
+      assertThat(outcomeOf(delete::execute)).isEqualTo("22023");
+    }
+  }
+
+  @Test
   void aLongTransactionOnceATableThatItOnlyReadsHasAWiderType() throws SQLException {
     for (String expected : List.of(SAVED, "40003")) {
       run(admin, "BEGIN;" + name);

@@ -1,6 +1,7 @@
 package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -24,11 +25,15 @@ final class FlatObject {
   /** For each column, whether a string keeps its quotes. */
   private final boolean[] holdsJson;
 
+  /** For each column, whether the general parser refuses a number that SQL could read. */
+  private final boolean[] refusesNumbers;
+
   private byte[] json = {};
 
   FlatObject(List<Field> columns) {
     names = new byte[columns.size()][];
     holdsJson = new boolean[columns.size()];
+    refusesNumbers = new boolean[columns.size()];
     Set<String> taken = new HashSet<>();
     for (int c = 0; c < names.length; c++) {
       // No name in JSON has a zero byte, so a second column of one name is never found.
@@ -36,6 +41,7 @@ final class FlatObject {
           (taken.add(columns.get(c).name()) ? columns.get(c).name() : "\0")
               .getBytes(StandardCharsets.UTF_8);
       holdsJson[c] = columns.get(c).type().isJson();
+      refusesNumbers[c] = columns.get(c).type().kind() == Type.Kind.TIME;
     }
   }
 
@@ -87,7 +93,7 @@ final class FlatObject {
           case 'n' -> endOfWord(from, NULL);
           case 't' -> endOfWord(from, TRUE);
           case 'f' -> endOfWord(from, FALSE);
-          default -> endOfNumber(from);
+          default -> refusesNumbers[column] ? DECLINED : endOfNumber(from);
         };
     if (to != DECLINED) {
       int quote = first == '"' && !holdsJson[column] ? 1 : 0;

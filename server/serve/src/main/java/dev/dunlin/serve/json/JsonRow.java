@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -36,6 +37,7 @@ public final class JsonRow {
   public static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
 
   private static final String BAD_FORMAT = "22P04";
+  private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?");
 
   /** For a sender that writes some values in a way of its own. */
   public interface Spelling {
@@ -95,7 +97,17 @@ public final class JsonRow {
   public static String copy(JsonParser parser) {
     StringWriter text = new StringWriter();
     try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), text)) {
-      out.copyCurrentStructureExact(parser);
+      int depth = 0;
+      do {
+        JsonToken token = parser.currentToken();
+        // Jackson copies a number by its value, and its zero has no sign.
+        if (token.isNumeric() && NEGATIVE_ZERO.matcher(parser.getString()).matches()) {
+          out.writeNumber(parser.getString());
+        } else {
+          out.copyCurrentEventExact(parser);
+        }
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      } while (depth > 0 && parser.nextToken() != null);
     }
     return text.toString();
   }
@@ -228,6 +240,11 @@ public final class JsonRow {
     if (token.isStructStart()) {
       JsonArrays.checkHoldsDocuments(type);
       return StandIns.replacedIn(given);
+    }
+    if (token.isNumeric() && type.kind() == Type.Kind.TIME) {
+      // SQL would read the count 123456 as 12:34:56.
+      throw new SqlException("22007", "the number %s is no time of day".formatted(given))
+          .withDetail("Send a string such as \"12:34:56\", or in Avro a logical type of time.");
     }
     return token == JsonToken.VALUE_STRING && type.isJson() ? quoted(given) : given;
   }

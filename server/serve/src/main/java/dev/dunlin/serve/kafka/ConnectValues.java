@@ -25,6 +25,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -42,6 +44,10 @@ final class ConnectValues {
 
   /** No column's name has this, so a folded name is not taken for an exact one. */
   private static final String FOLDED = "\0";
+
+  /** The text that an Avro duration gets, if it may be a time of day. */
+  private static final Pattern AVRO_DURATION =
+      Pattern.compile("0 months 0 days (\\d+) milliseconds");
 
   private ConnectValues() {}
 
@@ -66,13 +72,18 @@ final class ConnectValues {
             : inUtc.text(column, token, given);
   }
 
-  /** Only a number in a timestamp column is special, and only if the source has named its unit. */
+  /** A number in a timestamp column is special only if the source has named its unit. */
   private static JsonRow.Spelling ofPlainJson(Connector source) {
     TimeUnits units = new TimeUnits(source);
-    return (column, token, given) ->
-        token == JsonToken.VALUE_NUMBER_INT && isTimestamp(column)
-            ? TextFormat.format(Type.TIMESTAMP, units.timestampMicros(column, whole(given)))
-            : null;
+    return (column, token, given) -> {
+      if (column.type().kind() == Type.Kind.TIME) {
+        Matcher duration = AVRO_DURATION.matcher(given);
+        return duration.matches() ? span(whole(duration.group(1)), "millis") : null;
+      }
+      return token == JsonToken.VALUE_NUMBER_INT && isTimestamp(column)
+          ? TextFormat.format(Type.TIMESTAMP, units.timestampMicros(column, whole(given)))
+          : null;
+    };
   }
 
   /** By the column's type, and the source's options. */

@@ -34,7 +34,12 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
     }
     NamedWrite named = new NamedWrite(writes, name, session.versions().request(), write.table());
     if (!named.isDescribedBy(receipt.get().description())) {
-      throw named.mismatch(receipt.get().description());
+      SqlException mismatch = named.mismatch(receipt.get().description());
+      throw mismatch.state().equals(SqlState.INVALID_PARAMETER)
+              && ParameterChanges.arePresentIn(session)
+              && NamedWrite.isFromBeforeFormat8(receipt.get().description())
+          ? ParameterChanges.inDoubt()
+          : mismatch;
     }
     if (!restsOnRead) {
       throw isUnbound ? FailedRepeat.inDoubt(error) : error;

@@ -443,6 +443,11 @@ final class NamedWrite {
         .map(WriteSignature::decode);
   }
 
+  /** Not for the description of a transaction. */
+  static boolean isFromBeforeFormat8(Bytes description) {
+    return bindingIn(description).isEmpty() && !Try.decode(description).isListed();
+  }
+
   /** The table of the write that is described, as it is now. */
   private static Optional<Relation.Table> tableIn(Bytes description, Session session) {
     return tableOf(requestOf(description))
@@ -476,8 +481,8 @@ final class NamedWrite {
       return otherTable("its name was used when \"%s\" was another table".formatted(table.name()));
     }
     return bindingOf(first)
-            .map(binding -> binding.hasOtherTypesThan(session.versions().text()))
-            .orElseGet(() -> ParameterChanges.mayHaveWidened(session))
+            .filter(binding -> binding.hasOtherTypesThan(session.versions().text()))
+            .isPresent()
         ? ParameterChanges.inDoubt()
         : mismatch(id, description, session);
   }
@@ -578,7 +583,8 @@ final class NamedWrite {
 
   /** Takes a name for a request that has no rows, or throws if it stands for another. */
   static void claim(Session session, WriteId id, Bytes request) {
-    Bytes first = register(session, id, new Try(request, 0, List.of()));
+    // It has no binding, so its empty list of keys tells it from the tries of earlier formats.
+    Bytes first = register(session, id, new Try(request, 0, List.of()).withOrder(NO_ORDER, true));
     if (!isSame(requestOf(first), request)) {
       session.versions().noteRegistration(Versions.Registration.ANOTHER_REQUEST);
       throw mismatch(id, first, session);

@@ -54,6 +54,9 @@ final class Transcript {
   /** The key of a note that some text with parameters has no signature. */
   private static final Bytes LACKS_TYPES = new Fingerprint().add("lacks types").finish();
 
+  /** The key of the note that every one has from format 8 on. */
+  private static final Bytes KEEPS_TYPES = new Fingerprint().add("keeps types").finish();
+
   /** Returned rows of up to this size stay in their entry. */
   private static final int INLINE_BYTES_MAX = 256;
 
@@ -109,6 +112,9 @@ final class Transcript {
 
   /** Keeps the first signature of each text, as the answer of a statement that nobody can send. */
   void add(FirstBinding.Text text, Supplier<WriteSignature> signature) {
+    if (entries.size() == 0) {
+      addNote(KEEPS_TYPES, new Bytes(new byte[0]));
+    }
     if (signed.contains(text.sqlHash())) {
       return;
     }
@@ -172,7 +178,7 @@ final class Transcript {
     }
 
     boolean lacksTypes() {
-      return has(LACKS_TYPES);
+      return has(LACKS_TYPES) || !has(KEEPS_TYPES);
     }
 
     boolean has(Bytes statement) {

@@ -61,6 +61,11 @@ class JsonLinesTest {
   }
 
   @Test
+  void aNumberIsNoTimeOfDay() throws IOException {
+    assertThat(refusals(Type.TIME, "123456", "\"123456\"")).containsExactly("22007");
+  }
+
+  @Test
   void aValueThatWouldBeRoundedOrLoseItsOffsetIsRefused() throws IOException {
     for (Type type : List.of(Type.numeric(6, 2), Type.numeric(30, 2))) {
       assertThat(refusals(type, "1.2300", "\"12e-2\"", "1.234", "\"5e-3\"", "1.234"))

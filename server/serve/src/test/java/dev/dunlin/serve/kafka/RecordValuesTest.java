@@ -89,6 +89,29 @@ class RecordValuesTest {
   }
 
   @Test
+  void aNumberIsNoTimeOfDay() {
+    assertThat(read(EXACT, Type.TIME, "123456")).isEqualTo("22007");
+    assertThat(read(EXACT, Type.arrayOf(Type.TIME), "[123456]")).isEqualTo("22007");
+    assertThat(read(EXACT, Type.TIME, "\"123456\"")).isEqualTo("12:34:56");
+  }
+
+  @Test
+  void avrosDurationIsATimeOfDayIfItHasNoDays() {
+    String duration = "\"0 months %d days 1500 milliseconds\"";
+    assertThat(read(EXACT, Type.TIME, duration.formatted(0))).isEqualTo("00:00:01.5");
+    assertThat(read(EXACT, Type.TIME, duration.formatted(1))).isEqualTo("22007");
+  }
+
+  @Test
+  void aZeroInAnArrayKeepsItsSign() {
+    assertThat(read(EXACT, Type.arrayOf(Type.DOUBLE), "[\"NaN\", -0, -0.0, 0, -0.5]"))
+        .isEqualTo("{NaN,-0,-0,0,-0.5}");
+    assertThat(read(EXACT, Type.arrayOf(Type.INTEGER), "[-0]")).isEqualTo("{0}");
+    assertThat(read(EXACT, Type.JSONB, "{\"a\": [-0, -0.0, {}], \"b\": 1.50}"))
+        .isEqualTo("{\"a\": [0, 0.0, {}], \"b\": 1.50}");
+  }
+
+  @Test
   void aSinksJsonNullIsNoNull() {
     assertThat(read(EXACT, Type.JSONB, "null")).isEqualTo("NULL");
     assertThat(read(EXACT, Type.JSONB, "null, \"_json_null:v\": true")).isEqualTo("null");
