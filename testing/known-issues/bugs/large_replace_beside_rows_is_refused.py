@@ -14,9 +14,10 @@ def run(cluster, query):
     assert cluster.ask(TOTAL.format("100 / sum(n)")).error == "54000"
     replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS " + query.format("100 / sum(n)")
     change = f"BEGIN; UPDATE pay SET n = {{}} WHERE id = 7; {replace}; COMMIT"
-    assert cluster.ask(change.format(0), seconds=150).error in ("22012", "54000")
+    refusal = cluster.ask(change.format(0), seconds=150).error
+    assert refusal in ("22012", "54000")
     commit = cluster.ask(change.format(2), seconds=150)
-    expect(not commit.error, f"the commit gave {commit}")
+    expect(refusal == "22012" and not commit.error, f"the commits gave {refusal} and {commit}")
 
 
 def test(cluster):

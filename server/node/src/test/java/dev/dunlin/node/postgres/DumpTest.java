@@ -86,7 +86,8 @@ class DumpTest {
       })
   void whatPostgresWouldReadOtherwiseIsMarked(String definitions) throws Exception {
     define(definitions);
-    assertThat(refusedDump()).contains("ONLY IN DUNLIN /*");
+    assertThat(refusedDump("syntax error at or near \"ONLY\"")).contains("ONLY IN DUNLIN /*");
+    assertThat(textOf(dump("--table=s.pay"))).contains("CREATE TABLE s.pay");
   }
 
   @ParameterizedTest
@@ -94,17 +95,21 @@ class DumpTest {
       delimiter = '|',
       quoteCharacter = '"',
       value = {
-        "CREATE VIEW v AS SELECT window_start, count(*) FROM TUMBLE(pay, at, interval '1 hour') GROUP BY 1 | TUMBLE(s.pay,",
-        "CREATE VIEW v AS SELECT id FROM pay QUALIFY row_number() OVER (ORDER BY id) = 1 | s.pay QUALIFY",
-        "CREATE FUNCTION n() RETURNS BIGINT RETURN (SELECT approx_count_distinct(id) FROM pay) | approx_count_distinct(id) FROM s.pay",
-        "CREATE INDEX ON pay ((at::date)) | ON s.pay USING",
-        "CREATE MATERIALIZED VIEW v AS TABLE pay; CREATE INDEX ON v (concat(id, net)) | concat(id, net)",
-        "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL) WITH (revision = 'n') | revision=n",
-        "CREATE TABLE t (at TIMESTAMPTZ NOT NULL) WITH (event_time = 'at', retention = '1 day') | retention="
+        "CREATE VIEW v AS SELECT window_start, count(*) FROM TUMBLE(pay, at, interval '1 hour') GROUP BY 1 | TUMBLE(s.pay, | missing FROM-clause entry",
+        "CREATE VIEW v AS SELECT id FROM pay QUALIFY row_number() OVER (ORDER BY id) = 1 | s.pay QUALIFY | syntax error",
+        "CREATE FUNCTION n() RETURNS BIGINT RETURN (SELECT approx_count_distinct(id) FROM pay) | approx_count_distinct(id) FROM s.pay | approx_count_distinct(integer) does not exist",
+        "CREATE INDEX ON pay ((at::date)) | ON s.pay USING | must be marked IMMUTABLE",
+        "CREATE MATERIALIZED VIEW v AS TABLE pay; CREATE INDEX ON v (concat(id, net)) | concat(id, net) | must be marked IMMUTABLE",
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL) WITH (revision = 'n') | revision=n | unrecognized parameter",
+        "CREATE TABLE t (at TIMESTAMPTZ NOT NULL) WITH (event_time = 'at', retention = '1 day') | retention= | unrecognized parameter"
       })
-  void whatPostgresLacksIsDumpedAsItIs(String definitions, String text) throws Exception {
+  void whatPostgresLacksIsDumpedAsItIs(String definitions, String text, String error)
+      throws Exception {
     define(definitions);
-    assertThat(refusedDump()).contains(text).doesNotContain("ONLY IN DUNLIN");
+    assertThat(refusedDump(error)).contains(text).doesNotContain("ONLY IN DUNLIN");
+    ProcessBuilder rows = dump("--data-only");
+    rows.command().add(definitions.contains("TABLE t ") ? "--table=s.t" : "--schema=s");
+    assertThat(textOf(rows)).contains("COPY s.");
   }
 
   @Test
@@ -173,15 +178,15 @@ class DumpTest {
         .containsExactly("t_id_seq");
   }
 
-  /** The text of a dump that succeeds, and that PostgreSQL does not load. */
-  private static String refusedDump() throws Exception {
+  /** The text of a dump that succeeds, and that PostgreSQL refuses with this error. */
+  private static String refusedDump(String error) throws Exception {
     String text = textOf(dump("--schema-only"));
     try (Connection postgres = PostgresServer.shared().connect()) {
       Process load = loader(postgres).start();
       try (Writer in = load.outputWriter()) {
         in.write(text);
       }
-      assertThat(errorsOf(load)).contains("ERROR");
+      assertThat(errorsOf(load)).contains(error);
     }
     return text;
   }

@@ -375,8 +375,14 @@ class FailedRepeatsTest {
     }
   }
 
-  @Test
-  void aLongTransactionOnceATableThatItOnlyReadsHasAWiderType() throws SQLException {
+  /** A table that is made again has no former types, so only the first try's note tells. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE source ALTER id TYPE BIGINT",
+        "DROP TABLE source; CREATE TABLE source AS SELECT 7::BIGINT AS id"
+      })
+  void aLongTransactionOnceATableThatItOnlyReadsHasAWiderType(String widening) throws SQLException {
     for (String expected : List.of(SAVED, "40003")) {
       run(admin, "BEGIN;" + name);
       for (int id = 100; id < 132; id++) {
@@ -388,7 +394,7 @@ class FailedRepeatsTest {
         assertThat(outcomeOf(insert::execute)).isEqualTo(expected);
       }
       run(admin, expected.equals(SAVED) ? "COMMIT" : "ROLLBACK");
-      run(admin, "ALTER TABLE source ALTER id TYPE BIGINT");
+      run(admin, widening);
     }
   }
 

@@ -200,12 +200,13 @@ class OvertakenStatementsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE OR REPLACE FUNCTION pick(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT 7'",
-        "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 0 AS k FROM t"
+        "CREATE OR REPLACE FUNCTION pick(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT 7' | id",
+        "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 0 AS k FROM t | id",
+        "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 1 AS k FROM t | 0"
       })
-  void aViewOverAQuotedBodyEqualsItsQueryWhicheverOvertakesAReplace(String replace)
-      throws Exception {
-    String query = "SELECT pick(id) FROM t";
+  void aViewOverAQuotedBodyEqualsItsQueryWhicheverOvertakesAReplace(String race) throws Exception {
+    String replace = race.split(" \\| ")[0];
+    String query = "SELECT pick(%s) FROM t".formatted(race.split(" \\| ")[1]);
     List<String> rivals = List.of(replace, "CREATE MATERIALIZED VIEW v AS " + query);
     for (List<String> order : List.of(rivals, rivals.reversed())) {
       for (boolean isTransaction : List.of(false, true)) {
