@@ -83,13 +83,14 @@ The same reviewer read each change to an existing test or checker up to 3211db86
 
 ## After 3211db86
 
-Another reviewer (a model), who wrote none of them, read each change to an existing test or checker up to 3206787f. The first three rows were made strict again.
+Another reviewer (a model), who wrote none of them, read each change to an existing test or checker up to 9ef1a809. The first three rows were made strict again.
 
 | change | verdict |
 |---|---|
 | `DumpTest` | The old refusals [were a bug](bugs/schema-dump-fails.md). But any error of PostgreSQL's passed, and the dumps of one table and most dumps of rows had gone. Each case now names its error, and those dumps are back |
 | `OvertakenStatementsTest`, a race with a replace | It had been shortened by its only call with a constant. That case is back, and fails without the fix |
 | `large_replace_beside_rows_is_refused` | Its control took `54000` for a row in error. It needs `22012` again |
+| The same race, since aae87911 | It sends each text whole, to show another bug. So it no longer covers the extended protocol, which was left so |
 | `SubscriptionTest` | Stricter: two drafts, two successes and one slot. The old test required the bug |
 | `IdentityTest` | As strict. The old numbers were not PostgreSQL's |
 | `MigratedSourceTest` | Two cases await one more stall, and expect the same rows. One had let a dropped column's path win with no sign, which was the bug |
@@ -101,3 +102,5 @@ Another reviewer (a model), who wrote none of them, read each change to an exist
 The new tests of 3b56af14 (only `FailedRepeatsTest`), 3869de7c, e6da69c4, 2d2c559b, 799ebf31 and 925dd1c1 had never been seen to fail. Each did with its fix switched off, once, at 38f0d691.
 But `FailedRepeatsTest` passed without the note that a text has no types, since the table's former types gave the same answer. A new case makes the table again, and fails without the note.
 Not taken out alone: a sink's check that a change meets several rows, and the drop of a draft slot that has gone. The cases of `DumpTest` for what PostgreSQL lacks were not run against the old refusals.
+
+Five scripts in `testing/known-issues/fixed/` ran only when named, since pytest collects only `test_*.py` there. They have such names now, and each passed one run.
