@@ -198,15 +198,17 @@ class OvertakenStatementsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
         "CREATE OR REPLACE FUNCTION pick(k INT) RETURNS INT LANGUAGE SQL AS 'SELECT 7' | id",
         "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 0 AS k FROM t | id",
         "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id, n, 1 AS k FROM t | 0"
       })
-  void aViewOverAQuotedBodyEqualsItsQueryWhicheverOvertakesAReplace(String race) throws Exception {
-    String replace = race.split(" \\| ")[0];
-    String query = "SELECT pick(%s) FROM t".formatted(race.split(" \\| ")[1]);
+  void aViewOverAQuotedBodyEqualsItsQueryWhicheverOvertakesAReplace(String replace, String argument)
+      throws Exception {
+    String query = "SELECT pick(%s) FROM t".formatted(argument);
     List<String> rivals = List.of(replace, "CREATE MATERIALIZED VIEW v AS " + query);
     for (List<String> order : List.of(rivals, rivals.reversed())) {
       for (boolean isTransaction : List.of(false, true)) {
