@@ -217,6 +217,50 @@ class SourceFamilyTest {
   }
 
   @Test
+  void aNewSourcesRowBeatsALowerRevisionUnlessItHasMoved(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "ranked", 1);
+    rig.sql("DROP SOURCE ranked_a");
+    rig.sql("DROP SOURCE ranked_b");
+    rig.sql("DROP TABLE ranked_a");
+    rig.sql("CREATE TABLE ranked_a (id INT PRIMARY KEY, n INT) WITH (revision = 'n')");
+    shop.send(shop.event("b", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 2, 2, 5), shop.end(1, 0, 2));
+    shop.send(shop.event("b", 0, 2, 1, 2, 5).asDelete(), shop.end(2, 0, 1));
+    shop.send(shop.event("a", 0, 3, 1, 1, 1), shop.event("a", 0, 3, 2, 2, 1), shop.end(3, 2, 0));
+    shop.send(shop.event("b", 0, 4, 1, 9, 9), shop.end(4, 0, 1));
+    shop.createSource("ranked_a", "a", "");
+    rig.awaitRows("TABLE ranked_a ORDER BY id", "1|1", "2|1");
+    shop.createRival("ranked_b");
+    rig.awaitRows("SELECT n FROM ranked_a WHERE id = 9", "9");
+    assertThat(rig.sql("TABLE ranked_a ORDER BY id")).containsExactly("1|5", "2|1", "9|9");
+  }
+
+  @Test
+  void aRivalsPastReachesBackToWhereItBeganAndNotToItsLastSkip(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "begun", 1);
+    rig.sql("DROP SOURCE begun_a");
+    rig.sql("DROP SOURCE begun_b");
+    shop.send(shop.event("b", 0, 1, 1, 1, 1), shop.event("b", 0, 1, 2, 2, 1), shop.end(1, 0, 2));
+    shop.send(shop.event("a", 0, 2, 1, 1, 2), shop.end(2, 1, 0));
+    shop.createSource("begun_a", "a", ", start = 'latest'");
+    shop.send(shop.event("a", 0, 3, 1, 2, 3), shop.end(3, 1, 0));
+    shop.send(shop.event("a", 0, 4, 1, 4, 4), shop.end(4, 1, 0));
+    rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = 'begun_a'", "3");
+    rig.sql("ALTER SOURCE begun_a SET (start_offsets = '0:3')");
+    shop.createRival("begun_too");
+    rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = 'begun_too'", "2");
+    assertThat(rig.sql("TABLE begun_a ORDER BY id")).containsExactly("1|1", "2|3", "4|4");
+
+    rig.sql("DROP SOURCE begun_too");
+    rig.admin
+        .deleteRecords(
+            Map.of(new TopicPartition(shop.topic("a"), 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+    shop.createRival("begun_b");
+    shop.awaitError("b", "Kafka no longer has its events");
+  }
+
+  @Test
   void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "routed", ".").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));

@@ -168,6 +168,11 @@ public final class Preflight {
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
         learned.put(Option.START_OFFSETS, Offsets.text(starts));
+        before
+            .filter(old -> SourceFamily.admits(old) && old.option(Option.FIRST_OFFSETS).isEmpty())
+            .map(Offsets::startsOf)
+            .filter(first -> !first.equals(starts))
+            .ifPresent(first -> learned.put(Option.FIRST_OFFSETS, Offsets.text(first)));
         if (!MovedKeys.isAccepted(connector, shape.partitions())
             && before.isEmpty()
             && catalog.find(connector.relation()).flatMap(Relation::key).isPresent()

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class RivalHistory {
   private static final int STRETCH_RECORDS = 1_024;
 
+  private static final int POLL_RECORDS = 32;
+
+  /** A key's hash has the end of its record's offset in these bits. */
+  private static final long OFFSET_MASK = (1 << 20) - 1;
+
   /** Of 8 bytes each. The stretches beyond them are read for each batch. */
   private static final long HASHES_MAX = Runtime.getRuntime().maxMemory() >> 9;
 
@@ -67,6 +72,86 @@ final class RivalHistory {
     }
   }
 
+  /** A row that an event has stored, with its revision if the event has one. */
+  record Stored(Moment moment, @Nullable Long revision) {}
+
+  /** Finds the rows of one batch's keys. It reads each stretch once, however often it is asked. */
+  final class Search {
+    private final Set<List<@Nullable Object>> keys;
+    private final long[] wanted;
+    private final Map<List<@Nullable Object>, Stored> held = new HashMap<>();
+    private int searchedGeneration = generation;
+    private int searchedCount;
+
+    Search(Set<List<@Nullable Object>> keys) {
+      this.keys = keys;
+      wanted = keys.stream().mapToLong(RivalHistory::hashOf).sorted().toArray();
+    }
+
+    /** Those of the keys whose last saved event stores a row. */
+    Map<List<@Nullable Object>, Stored> rows() {
+      if (searchedGeneration != generation) {
+        searchedGeneration = generation;
+        searchedCount = 0;
+        held.clear();
+      }
+      List<Stretch> candidates =
+          stretches.subList(searchedCount, stretches.size()).stream()
+              .filter(stretch -> stretch.hashes() == null || hitsIn(stretch).length > 0)
+              .toList();
+      if (!candidates.isEmpty()) {
+        try (TopicCursor cursor = newCursor()) {
+          long position = -1;
+          for (Stretch stretch : candidates) {
+            if (stretch.from() != position) {
+              cursor.seek(stretch.from());
+            }
+            search(cursor, stretch);
+            position = stretch.to();
+          }
+        }
+      }
+      searchedCount = stretches.size();
+      return held;
+    }
+
+    private void search(TopicCursor cursor, Stretch stretch) {
+      long[] hits = hitsIn(stretch);
+      ConsumerRecord<byte[], byte[]> record;
+      while ((record = cursor.next(stretch.to())) != null) {
+        if (stretch.hashes() == null
+            || Arrays.binarySearch(hits, record.offset() & OFFSET_MASK) >= 0) {
+          apply(record);
+        }
+      }
+    }
+
+    private void apply(ConsumerRecord<byte[], byte[]> record) {
+      boolean truncates =
+          read(
+              record,
+              (changed, spelling) -> {
+                if (spelling != null && keys.contains(changed)) {
+                  held.put(changed, new Stored(Moment.of(envelope, record), revisionOf(spelling)));
+                } else {
+                  held.remove(changed);
+                }
+              });
+      if (truncates) {
+        held.clear();
+      }
+    }
+
+    /** The ends of the offsets of the records that may have one of the keys, in order. */
+    private long[] hitsIn(Stretch stretch) {
+      return Arrays.stream(Objects.requireNonNullElse(stretch.hashes(), new long[0]))
+          .filter(hash -> Arrays.binarySearch(wanted, hash & ~OFFSET_MASK) >= 0)
+          .map(hash -> hash & OFFSET_MASK)
+          .sorted()
+          .toArray();
+    }
+  }
+
   /** Some records, with the hashes of their keys if those are known. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Stretch(long from, long to, long @Nullable [] hashes) {}
@@ -88,6 +173,9 @@ final class RivalHistory {
   private @Nullable Moment since;
   private long end;
   private long hashCount;
+
+  /** How often the stretches have been forgotten. */
+  private int generation;
 
   /** The latest event that it has found saved. */
   private @Nullable TransactionMark latest;
@@ -120,7 +208,7 @@ final class RivalHistory {
   }
 
   /**
-   * Whether the rival may have stored a row since a moment. If so, {@link #rowsOf} tells.
+   * Whether the rival may have stored a row since a moment. If so, a {@link Search} tells.
    *
    * @param isBacklog whether the moment's event is from before its source was created
    */
@@ -141,38 +229,26 @@ final class RivalHistory {
     return since != null && moment.mayYieldTo(latest);
   }
 
-  /** Those of some keys whose last saved event stores a row, each with the moment of that. */
-  Map<List<@Nullable Object>, Moment> rowsOf(Set<List<@Nullable Object>> keys) {
-    long[] wanted = keys.stream().mapToLong(RivalHistory::hashOf).sorted().toArray();
-    List<Stretch> candidates =
-        stretches.stream().filter(stretch -> mayHaveAny(stretch, wanted)).toList();
-    Map<List<@Nullable Object>, Moment> held = new HashMap<>();
-    if (candidates.isEmpty()) {
-      return held;
+  /** For a reader's own partition: takes all events from this one on, saved or not. */
+  void readAhead(ConsumerRecord<byte[], byte[]> record) {
+    if (stretches.isEmpty()
+ || end <= record.offset() || stretches.getFirst().from() > record.offset()) {
+      forget();
+      end = record.offset();
     }
-    try (TopicCursor cursor = new TopicCursor(shift, rival, partition.number())) {
-      for (Stretch stretch : candidates) {
-        cursor.seek(stretch.from());
-        ConsumerRecord<byte[], byte[]> next;
-        while ((next = cursor.next(stretch.to())) != null) {
-          ConsumerRecord<byte[], byte[]> record = next;
-          boolean truncates =
-              read(
-                  record,
-                  (changed, stores) -> {
-                    if (stores && keys.contains(changed)) {
-                      held.put(changed, Moment.of(envelope, record));
-                    } else {
-                      held.remove(changed);
-                    }
-                  });
-          if (truncates) {
-            held.clear();
-          }
-        }
-      }
+    try (Topic topic = new Topic(rival);
+        TopicCursor cursor = newCursor()) {
+      long topicEnd = endOf(topic);
+      readOn(cursor, Moment.of(envelope, record), topicEnd, topicEnd);
     }
-    return held;
+  }
+
+  private TopicCursor newCursor() {
+    return new TopicCursor(shift, rival, partition.number(), POLL_RECORDS);
+  }
+
+  private long endOf(Topic topic) {
+    return topic.readableEnds(topic.shape().partitions()).getOrDefault(partition.number(), 0L);
   }
 
   private boolean tellsOfMore(Rendezvous.Reader reader, Moment moment) {
@@ -193,34 +269,29 @@ final class RivalHistory {
         : mark.precedes(otherMark);
   }
 
-  private static boolean mayHaveAny(Stretch stretch, long[] wanted) {
-    long[] hashes = stretch.hashes();
-    return hashes == null
-        || Arrays.stream(hashes).anyMatch(hash -> Arrays.binarySearch(wanted, hash) >= 0);
-  }
-
   private static long hashOf(List<@Nullable Object> cells) {
     long hash = 0;
     for (Object cell : cells) {
       hash = Hashing.combine(hash, Objects.hashCode(cell));
     }
-    return hash;
+    return hash & ~OFFSET_MASK;
   }
 
   private void forget() {
     stretches.clear();
+    generation++;
     hashCount = 0;
     since = null;
   }
 
   private void look(Moment moment, boolean isBacklog) {
     try (Topic topic = new Topic(rival);
-        TopicCursor cursor = new TopicCursor(shift, rival, partition.number())) {
+        TopicCursor cursor = newCursor()) {
       if (!topic.clusterId().equals(cluster)) {
         return;
       }
       int part = partition.number();
-      long topicEnd = topic.readableEnds(topic.shape().partitions()).getOrDefault(part, 0L);
+      long topicEnd = endOf(topic);
       long reported =
           Math.min(
               topicEnd, shift.savedOf(rival).getOrDefault(part, Progress.none(0, 0)).position());
@@ -244,10 +315,11 @@ final class RivalHistory {
     doubt("that one's topic cannot be read: " + Outcomes.describe(failure, rival));
   }
 
-  /** Steps back from an offset until it is before all that matters to a moment. */
+  /** Steps back from an offset until it is before all that matters to a moment, or where the rival began. */
   private long offsetBefore(
       TopicCursor cursor, Moment moment, long from, long topicEnd, boolean isBacklog) {
-    long start = cursor.start();
+    long began = Offsets.firstOf(rival, partition.number());
+    long start = Math.max(cursor.start(), began);
     for (long step = 2; ; step *= 2) {
       long offset = Math.max(start, from - step);
       cursor.seek(offset);
@@ -256,7 +328,7 @@ final class RivalHistory {
         return offset;
       }
       if (offset == start) {
-        if (isBacklog && start > Offsets.startsOf(rival).getOrDefault(partition.number(), 0L)) {
+        if (isBacklog && start > began) {
           doubt("Kafka no longer has its events of that time");
         }
         return start;
@@ -285,7 +357,8 @@ final class RivalHistory {
         if (record.offset() >= reported && !isOfLaterSnapshot && !passed.has(record)) {
           break;
         }
-        truncates |= read(record, (changed, _) -> hashes.add(hashOf(changed)));
+        long offsetEnd = record.offset() & OFFSET_MASK;
+        truncates |= read(record, (changed, _) -> hashes.add(hashOf(changed) | offsetEnd));
         if (mark != null && (latest == null || !mark.precedes(latest))) {
           latest = mark;
         }
@@ -302,9 +375,9 @@ final class RivalHistory {
     }
   }
 
-  /** Gives each key that a record changes, and whether it stores a row. True for a truncate. */
+  /** Gives each key that a record changes, with the spelling if it stores a row. True for a truncate. */
   private boolean read(
-      ConsumerRecord<byte[], byte[]> record, BiConsumer<List<@Nullable Object>, Boolean> out) {
+      ConsumerRecord<byte[], byte[]> record, BiConsumer<List<@Nullable Object>, JsonRow.@Nullable Spelling> out) {
     try {
       if (record.value() != null) {
         JsonRow.Spelling spelling = envelope.open(record.value(), event::read);
@@ -313,21 +386,32 @@ final class RivalHistory {
         }
         boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
         if (hasOldKey) {
-          out.accept(keyOf(event.before, spelling), false);
+          out.accept(keyOf(event.before, spelling), null);
         }
         if (!event.after.isEmpty()) {
-          out.accept(keyOf(event.after, spelling), true);
+          out.accept(keyOf(event.after, spelling), spelling);
         }
         if (hasOldKey || !event.op().equals("d")) {
           return false;
         }
       }
       key.clear();
-      out.accept(keyOf(key, keyEnvelope.open(Decoder.requireKey(record), key::read)), false);
+      out.accept(keyOf(key, keyEnvelope.open(Decoder.requireKey(record), key::read)), null);
     } catch (SqlException _) {
       // It is among the rival's rejects.
     }
     return false;
+  }
+
+  /** That of the row which was read last. */
+  private @Nullable Long revisionOf(JsonRow.Spelling spelling) {
+    int column = table.options().revision().orElse(-1);
+    return column >= 0
+            && !rows.isStamped(column)
+            && event.after.has(column)
+            && rows.cell(event.after, column, spelling) instanceof Long revision
+        ? revision
+        : null;
   }
 
   private List<@Nullable Object> keyOf(JsonRow given, JsonRow.Spelling spelling) {

@@ -1,9 +1,12 @@
 package dev.dunlin.serve.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.serve.kafka.RivalHistory.Moment;
+import dev.dunlin.serve.kafka.RivalHistory.Stored;
 import dev.dunlin.serve.kafka.SourceFamily.Member;
 import dev.dunlin.serve.kafka.SourceFamily.Partition;
 import java.util.HashMap;
@@ -11,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An event loses its effect on a key if the rival's last saved event of that key stores a row,
  * and is later or of the same transaction. Its shard then does not pass it, so the next reader
- * judges it again.
+ * judges it again. A row with a higher revision stays, unless its own table goes on to delete it.
  */
 final class RivalSources {
   private final Shift shift;
@@ -32,6 +36,9 @@ final class RivalSources {
   private final Envelope envelope;
   private final Map<Partition, RivalHistory> histories = new HashMap<>();
 
+  /** The events of its own partition that are yet to be saved. */
+  private @Nullable RivalHistory upcoming;
+
   RivalSources(Shift shift, Relation.Table table, Topic topic) {
     this.shift = shift;
     this.table = table;
@@ -39,56 +46,95 @@ final class RivalSources {
     envelope = new Envelope(shift.connector);
   }
 
-  /**
-   * Call just before these events are saved. Throws if Kafka cannot tell what a rival has saved.
-   */
-  void withdrawOutdated(SourceBatch batch, int from, int to) {
-    List<RivalHistory> rivals = from < to && table.key().isPresent() ? rivals() : List.of();
-    if (rivals.isEmpty()) {
-      return;
+  /** Judges one batch, which may be saved in many steps, but gets no more events. */
+  final class Judge {
+    private final SourceBatch batch;
+    private final Set<List<@Nullable Object>> keys = new HashSet<>();
+    private final Map<RivalHistory, RivalHistory.Search> searches = new HashMap<>();
+    private RivalHistory.@Nullable Search ownSearch;
+
+    Judge(SourceBatch batch) {
+      this.batch = batch;
     }
-    List<SourceBatch.Event> events = batch.events().subList(from, to);
-    Moment first = momentOf(events.getFirst().record());
-    boolean isBacklog = first.recordMillis() < SourceFamily.joinedMillisOf(shift.connector);
-    // Other databases' transactions do not wait for each other, so any live one could be behind.
-    if (!isBacklog && first.mark() != null && first.mark().lsn() == 0) {
-      return;
-    }
-    List<RivalHistory> ahead =
-        rivals.stream().filter(rival -> rival.hasSavedSince(first, isBacklog)).toList();
-    if (ahead.isEmpty()) {
-      return;
-    }
-    Set<List<@Nullable Object>> keys = new HashSet<>();
-    for (SourceBatch.Event event : events) {
-      Stream.of(event.effect().deleted(), event.effect().stored())
-          .filter(Objects::nonNull)
-          .forEach(row -> keys.add(StoredRows.keyOf(table, row)));
-    }
-    for (RivalHistory rival : ahead) {
-      Map<List<@Nullable Object>, Moment> held = rival.rowsOf(keys);
-      for (int at = from; at < to && !held.isEmpty(); at++) {
-        withdraw(batch, at, held);
+
+    /**
+     * Call just before these events are saved. Throws if Kafka cannot tell what a rival has saved.
+     */
+    void withdrawOutdated(int from, int to) {
+      List<RivalHistory> rivals = from < to && table.key().isPresent() ? rivals() : List.of();
+      if (rivals.isEmpty()) {
+        return;
+      }
+      Moment first = momentOf(batch.events().get(from).record());
+      boolean isBacklog = first.recordMillis() < SourceFamily.joinedMillisOf(shift.connector);
+      // Other databases' transactions do not wait for each other, so any live one could be behind.
+      if (!isBacklog && first.mark() != null && first.mark().lsn() == 0) {
+        return;
+      }
+      for (RivalHistory rival :
+          rivals.stream().filter(each -> each.hasSavedSince(first, isBacklog)).toList()) {
+        Map<List<@Nullable Object>, Stored> held =
+            searches.computeIfAbsent(rival, _ -> rival.new Search(keys())).rows();
+        for (int at = from; at < to && !held.isEmpty(); at++) {
+          withdraw(at, held);
+        }
       }
     }
-  }
 
-  private void withdraw(SourceBatch batch, int at, Map<List<@Nullable Object>, Moment> held) {
-    SourceBatch.Event event = batch.events().get(at);
-    Decoder.Effect effect = event.effect();
-    boolean losesDelete = isOutdated(event, effect.deleted(), held);
-    boolean losesRow = isOutdated(event, effect.stored(), held);
-    if (losesDelete || losesRow) {
-      batch.replaceEffect(at, effect.without(losesDelete, losesRow));
+    private Set<List<@Nullable Object>> keys() {
+      if (keys.isEmpty()) {
+        for (SourceBatch.Event event : batch.events()) {
+          Stream.of(event.effect().deleted(), event.effect().stored())
+              .filter(Objects::nonNull)
+              .forEach(row -> keys.add(StoredRows.keyOf(table, row)));
+        }
+      }
+      return keys;
     }
-  }
 
-  private boolean isOutdated(
-      SourceBatch.Event event,
-      @Nullable Object @Nullable [] row,
-      Map<List<@Nullable Object>, Moment> held) {
-    Moment stored = row == null ? null : held.get(StoredRows.keyOf(table, row));
-    return stored != null && momentOf(event.record()).yieldsTo(stored);
+    private void withdraw(int at, Map<List<@Nullable Object>, Stored> held) {
+      SourceBatch.Event event = batch.events().get(at);
+      Decoder.Effect effect = event.effect();
+      boolean losesDelete = laterRow(event, effect.deleted(), held).isPresent();
+      boolean losesRow =
+          laterRow(event, effect.stored(), held)
+              .filter(later -> !outranks(requireNonNull(effect.stored()), later))
+              .isPresent();
+      if (losesDelete || losesRow) {
+        batch.replaceEffect(at, effect.without(losesDelete, losesRow));
+      }
+    }
+
+    private Optional<Stored> laterRow(
+        SourceBatch.Event event,
+        @Nullable Object @Nullable [] row,
+        Map<List<@Nullable Object>, Stored> held) {
+      return Optional.ofNullable(row == null ? null : held.get(StoredRows.keyOf(table, row)))
+          .filter(stored -> momentOf(event.record()).yieldsTo(stored.moment()));
+    }
+
+    /** A row that has moved may have begun anew with a lower revision, so that is no conflict. */
+    private boolean outranks(@Nullable Object[] row, Stored later) {
+      Long revision = later.revision();
+      return revision != null
+          && row[table.options().revision().orElseThrow()] instanceof Long own
+          && own > revision
+          && keptRows().containsKey(StoredRows.keyOf(table, row));
+    }
+
+    /** The batch's keys that its own table still has at the end of the topic. */
+    private Map<List<@Nullable Object>, Stored> keptRows() {
+      if (ownSearch == null) {
+        ConsumerRecord<byte[], byte[]> first = batch.events().getFirst().record();
+        if (upcoming == null) {
+          Partition own = new Partition(shift.connector.id(), first.partition());
+          upcoming = new RivalHistory(shift, table, topic.clusterId(), shift.connector, own);
+        }
+        upcoming.readAhead(first);
+        ownSearch = upcoming.new Search(keys());
+      }
+      return ownSearch.rows();
+    }
   }
 
   private Moment momentOf(ConsumerRecord<byte[], byte[]> record) {

@@ -108,6 +108,7 @@ final class SourceWrites {
     private final boolean beatsTombstones;
     private final OptionalLong settledVersion;
     private final Waves waves;
+    private final RivalSources.Judge judge;
 
     Saving(
         SourceBatch batch,
@@ -118,6 +119,7 @@ final class SourceWrites {
       this.batch = batch;
       this.winsTies = winsTies;
       this.settledVersion = settledVersion;
+      judge = rivals.new Judge(batch);
       // A database may insert a deleted key again, with any revision.
       beatsTombstones =
           isFromDatabase
@@ -178,7 +180,7 @@ final class SourceWrites {
     }
 
     private void select(int end) {
-      rivals.withdrawOutdated(batch, batch.savedEvents(), Math.min(end, batch.end()));
+      judge.withdrawOutdated(batch.savedEvents(), Math.min(end, batch.end()));
       waves.select(batch.savedEvents(), end);
     }
 

@@ -25,18 +25,17 @@ final class TopicCursor implements AutoCloseable {
   private final Deque<ConsumerRecord<byte[], byte[]>> polled = new ArrayDeque<>();
 
   TopicCursor(Shift shift, int part) {
-    this(shift, shift.connector, part);
+    this(shift, shift.connector, part, 1);
   }
 
-  /** For a partition of another source. */
-  TopicCursor(Shift shift, Connector source, int part) {
+  /** For a partition of any source. No budget counts its records, so few may be unpacked at a time. */
+  TopicCursor(Shift shift, Connector source, int part, int pollRecords) {
     this.shift = shift;
     partition = new TopicPartition(source.topic(), part);
-    // No budget counts these records, so only one is unpacked at a time.
     consumer =
         ClientSettings.consumer(
             source,
-            Map.of("fetch.max.bytes", FETCH_BYTES, "fetch.max.wait.ms", 10, "max.poll.records", 1));
+            Map.of("fetch.max.bytes", FETCH_BYTES, "fetch.max.wait.ms", 10, "max.poll.records", pollRecords));
     consumer.assign(List.of(partition));
   }
 

@@ -108,6 +108,8 @@ public enum Option {
   SLOT(Use.LEARNED),
   TABLES(Use.LEARNED),
   REWINDS(Use.LEARNED),
+  /** Where a Debezium source began, once a skip has changed its {@link #START_OFFSETS}. */
+  FIRST_OFFSETS(Use.LEARNED),
   FORMER_NAMES(Use.LEARNED),
   /** See {@link FormerNames#droppedPaths}. */
   DROPPED_PATHS(Use.LEARNED),
