@@ -92,6 +92,31 @@ final class FamilyWrites {
     }
   }
 
+  /** Whether a batch with this last event could race with another source's rows of its table. */
+  boolean mayRace(@Nullable TransactionMark last) {
+    return last != null
+        && last.lsn() > 0
+        && last.order() == 0
+        && family().members().stream().anyMatch(member::sharesKeysWith);
+  }
+
+  /**
+   * Saves a batch that waits for no other partition. Only {@link RivalSources} orders such events,
+   * so no rival may save between its judgement and the save, and each must then know of this one.
+   */
+  Outcome saveInTurn(SourceBatch batch, SourceWrites.Saving saving, TransactionMark last) {
+    return rendezvous.inTurn(
+        shift,
+        () -> {
+          boolean isSaved = saving.saveThrough(batch.end());
+          writes.finish();
+          if (isSaved && batch.stall().isEmpty()) {
+            reader.saved = last;
+          }
+          return isSaved ? Outcome.DONE : Outcome.ALTERED;
+        });
+  }
+
   private Outcome save(Offer offer, Gathering gathering, LongSupplier look) {
     SourceBatch batch = offer.batch;
     int first = -1;

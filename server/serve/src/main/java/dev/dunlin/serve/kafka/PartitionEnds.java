@@ -59,6 +59,9 @@ final class PartitionEnds {
                 ? known
                 : new Open(offset, Shift.nowMillis()));
       }
+      if (obstacle(part, offset).isPresent()) {
+        arrivalsOf(part).noteStall(offset);
+      }
     });
   }
 

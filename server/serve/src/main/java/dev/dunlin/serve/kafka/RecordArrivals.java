@@ -78,8 +78,14 @@ final class RecordArrivals {
    */
   static String textAfterStall(String saved) {
     RecordArrivals arrivals = new RecordArrivals(saved, true);
-    arrivals.past.replaceAll((_, look) -> look.beforeGap());
+    arrivals.noteStall(0);
     return arrivals.textFrom(0);
+  }
+
+  /** The records from this offset on, and all up to the next look, count as in a gap. */
+  void noteStall(long offset) {
+    past.tailMap(Objects.requireNonNullElse(past.floorKey(offset), offset), true)
+        .replaceAll((_, look) -> look.beforeGap());
   }
 
   /** The partition had this end after this version was finished. */

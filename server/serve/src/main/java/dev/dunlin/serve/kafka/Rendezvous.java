@@ -67,9 +67,22 @@ final class Rendezvous {
 
   final Map<SourceFamily.Partition, Reader> readers = new ConcurrentHashMap<>();
   private final ReentrantLock lock = new ReentrantLock(true);
+  private final Map<String, ReentrantLock> tableLocks = new ConcurrentHashMap<>();
 
   /** Whoever has the lock may use and save all offered batches. It is held during a commit. */
   <T> T locked(Shift shift, Supplier<T> work) {
+    return holding(lock, shift, work);
+  }
+
+  /** The readers of one table take turns at this work. */
+  <T> T inTurn(Shift shift, Supplier<T> work) {
+    return holding(
+        tableLocks.computeIfAbsent(shift.connector.relation(), _ -> new ReentrantLock(true)),
+        shift,
+        work);
+  }
+
+  private static <T> T holding(ReentrantLock lock, Shift shift, Supplier<T> work) {
     try {
       while (!lock.tryLock(LOCK_MILLIS, TimeUnit.MILLISECONDS)) {
         shift.checkRunning();

@@ -228,10 +228,7 @@ final class SourceReader {
             .filter(_ -> !batch.parts().stream().allMatch(TransactionPart::isFree))
             .filter(joint -> joint.family().spansPartitions())
             .map(joint -> joint.save(batch, saving, gathering, this::lookWhileWaiting))
-            .orElseGet(() ->
-                saving.saveThrough(batch.end())
-                    ? FamilyWrites.Outcome.DONE
-                    : FamilyWrites.Outcome.ALTERED);
+            .orElseGet(() -> saveAlone(batch, saving));
     if (outcome == FamilyWrites.Outcome.MORE) {
       gathering.takeMore();
     } else if (outcome == FamilyWrites.Outcome.DONE) {
@@ -242,6 +239,16 @@ final class SourceReader {
       }
     }
     return outcome;
+  }
+
+  private FamilyWrites.Outcome saveAlone(SourceBatch batch, SourceWrites.Saving saving) {
+    TransactionMark last = transactions.newest();
+    if (batch.end() > 0 && familyWrites.filter(joint -> joint.mayRace(last)).isPresent()) {
+      return familyWrites.orElseThrow().saveInTurn(batch, saving, requireNonNull(last));
+    }
+    return saving.saveThrough(batch.end())
+        ? FamilyWrites.Outcome.DONE
+        : FamilyWrites.Outcome.ALTERED;
   }
 
   /** Logs the connector's prefix and the table, if an event shows that the topic was renamed. */
