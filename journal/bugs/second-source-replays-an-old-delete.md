@@ -13,7 +13,7 @@ An event loses its effect on a key whose last event there stores a row, and is l
 |---|---|
 | Stall at any event that is older than the other's last | Not built. It would stop every second source, though most have no key in common |
 | Read the other's topic for each batch | Not built. A backlog would take quadratic time |
-| Keep the hashes of each 1,024 records' keys, and read only the stretches that have one of the batch's | Built. The hashes take up to a 64th of the heap for each partition, and stretches beyond that are read for each batch |
+| Keep the hashes of each 1,024 records' keys, and read only the stretches that have one of the batch's | Built. The hashes take up to a 64th of the heap for each partition, and stretches beyond that are read for each batch. It was [still slow](second-source-crawls.md) if the keys were in no order |
 | Also drop an event if the other's later one is a delete | Not built. It would lose a row that was inserted first. So a key may show an old row until the new source has caught up |
 
 **Test.** `SourceFamilyTest.aNewSourcesOldEventsLeaveTheRowsThatHaveMovedOn`. The tester's script with a real connector passed too.

@@ -27,6 +27,7 @@ import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.OpenedRelations;
 import dev.dunlin.plan.access.ReopenedViews;
+import dev.dunlin.plan.connect.FedColumns;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -348,7 +349,10 @@ public final class CatalogStateMachine {
     boolean isFromLevel5 = catalog.level() == Level.V5;
     boolean reachesLevel7 = !catalog.level().isAtLeast(Level.V7) && level.isAtLeast(Level.V7);
     catalog = viewChanges.distrustAll(catalog.withoutPastVersions(), level, version).with(level);
-    catalog = level.isAtLeast(Level.V8) ? SinkRules.upgraded(catalog, version) : catalog;
+    if (level.isAtLeast(Level.V8)) {
+      catalog = catalog.with(FedColumns.upgraded(catalog.connectors(), catalog.relations()));
+      catalog = SinkRules.upgraded(catalog, version);
+    }
     recapped = version;
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.Table table) {

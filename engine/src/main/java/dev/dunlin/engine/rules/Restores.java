@@ -19,6 +19,7 @@ import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.FedColumns;
 import dev.dunlin.plan.connect.Option;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -157,13 +158,17 @@ public final class Restores {
         planner.addSuspended(view, new Suspension(reason, epoch - 1, epoch, false));
       }
     }
+    Connectors connectors =
+        saved.level().isAtLeast(catalog.level())
+            ? saved.connectors()
+            : FedColumns.upgraded(saved.connectors(), relations);
     // The tables begin anew under their own names, so no version with only some rows can be read.
     return catalog
         .without(catalog.relations())
         .withNew(relations, epoch)
         .withFormerNamesOf(saved)
         .with(saved.access())
-        .with(paused(saved.connectors(), catalog.level()));
+        .with(paused(connectors, catalog.level()));
   }
 
   /** The cluster that was backed up may still write to their topics, or read their slots. */

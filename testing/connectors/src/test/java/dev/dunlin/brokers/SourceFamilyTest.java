@@ -261,6 +261,34 @@ class SourceFamilyTest {
   }
 
   @Test
+  void aRowWhoseOldKeyIsARivalsByNowKeepsItsUnsentValue(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "toasted", 1);
+    rig.sql("DROP SOURCE toasted_b");
+    rig.sql("ALTER TABLE toasted_a ADD w TEXT");
+    String large = "x".repeat(3_000);
+    shop.send(shop.event("b", 0, 1, 1, 1, 1).with("'n':1", "'n':1,'w':'" + large + "'"));
+    String move = "'w':'__debezium_unavailable_value'},'before':{'id':1";
+    shop.send(shop.end(1, 0, 1), shop.event("b", 0, 2, 1, 2, 1).with("'n':1", "'n':1," + move));
+    shop.send(shop.end(2, 0, 1), shop.event("a", 0, 3, 1, 1, 3), shop.end(3, 1, 0));
+    rig.awaitRows("SELECT n FROM toasted_a", "3");
+    shop.createRival("toasted_b");
+    rig.awaitRows(
+        "SELECT id, n, length(coalesce(w, '')) FROM toasted_a ORDER BY id", "1|3|0", "2|1|3000");
+  }
+
+  @Test
+  void aRenamedTopicWithNoMetadataIsNotTakenForAnotherConnectors(Rig rig) throws Exception {
+    Shop shop = new Shop(rig, "stranger", "_").create(1);
+    shop.send(
+        shop.event("b", 0, 1, 1, 1, 7)
+            .with("'name':'stranger'", "'name':'foreign'")
+            .with("'data_collection_order':1", "'other':1"));
+    rig.awaitRows(shop.sums(), "0|7");
+    shop.send(shop.event("a", 0, 2, 1, 1, 5), shop.end(2, 1, 1));
+    rig.awaitRows(shop.sums(), "5|7");
+  }
+
+  @Test
   void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "routed", ".").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));

@@ -25,8 +25,7 @@ final class RenamedTopics {
 
   /** What to log at an event. Only the first counts, since several tables may share one topic. */
   static Map<Option, String> optionsFor(Connector source, TransactionMark event) {
-    boolean isOfSnapshot = event.id().isEmpty() && event.lsn() > 0;
-    if (event.order() == 0 && !isOfSnapshot) {
+    if (event.order() == 0 && event.lsn() == 0) {
       return Map.of();
     }
     Map<Option, String> learned = new TreeMap<>(SourceFamily.optionsFor(source, event.prefix()));

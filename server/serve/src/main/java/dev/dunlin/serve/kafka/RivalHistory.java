@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -95,35 +96,9 @@ final class RivalHistory {
         searchedCount = 0;
         held.clear();
       }
-      List<Stretch> candidates =
-          stretches.subList(searchedCount, stretches.size()).stream()
-              .filter(stretch -> stretch.hashes() == null || hitsIn(stretch).length > 0)
-              .toList();
-      if (!candidates.isEmpty()) {
-        try (TopicCursor cursor = newCursor()) {
-          long position = -1;
-          for (Stretch stretch : candidates) {
-            if (stretch.from() != position) {
-              cursor.seek(stretch.from());
-            }
-            search(cursor, stretch);
-            position = stretch.to();
-          }
-        }
-      }
+      scan(stretches.subList(searchedCount, stretches.size()), wanted, this::apply);
       searchedCount = stretches.size();
       return held;
-    }
-
-    private void search(TopicCursor cursor, Stretch stretch) {
-      long[] hits = hitsIn(stretch);
-      ConsumerRecord<byte[], byte[]> record;
-      while ((record = cursor.next(stretch.to())) != null) {
-        if (stretch.hashes() == null
-            || Arrays.binarySearch(hits, record.offset() & OFFSET_MASK) >= 0) {
-          apply(record);
-        }
-      }
     }
 
     private void apply(ConsumerRecord<byte[], byte[]> record) {
@@ -140,15 +115,6 @@ final class RivalHistory {
       if (truncates) {
         held.clear();
       }
-    }
-
-    /** The ends of the offsets of the records that may have one of the keys, in order. */
-    private long[] hitsIn(Stretch stretch) {
-      return Arrays.stream(Objects.requireNonNullElse(stretch.hashes(), new long[0]))
-          .filter(hash -> Arrays.binarySearch(wanted, hash & ~OFFSET_MASK) >= 0)
-          .map(hash -> hash & OFFSET_MASK)
-          .sorted()
-          .toArray();
     }
   }
 
@@ -229,18 +195,63 @@ final class RivalHistory {
     return since != null && moment.mayYieldTo(latest);
   }
 
-  /** For a reader's own partition: takes all events from this one on, saved or not. */
-  void readAhead(ConsumerRecord<byte[], byte[]> record) {
-    if (stretches.isEmpty()
- || end <= record.offset() || stretches.getFirst().from() > record.offset()) {
-      forget();
-      end = record.offset();
-    }
+  /**
+   * For a reader's own partition: takes all events from an offset on, saved or not, as far as Kafka
+   * has them.
+   */
+  void readFrom(long offset, Moment moment) {
     try (Topic topic = new Topic(rival);
         TopicCursor cursor = newCursor()) {
+      long from = Math.max(offset, cursor.start());
+      if (stretches.isEmpty() || end <= from || stretches.getFirst().from() > from) {
+        forget();
+        end = from;
+      }
       long topicEnd = endOf(topic);
-      readOn(cursor, Moment.of(envelope, record), topicEnd, topicEnd);
+      readOn(cursor, moment, topicEnd, topicEnd);
     }
+  }
+
+  /** Gives a key's records in their order, and maybe some others. */
+  void forEachOf(List<@Nullable Object> cells, Consumer<ConsumerRecord<byte[], byte[]>> out) {
+    scan(stretches, new long[] {hashOf(cells)}, out);
+  }
+
+  private void scan(
+      List<Stretch> some, long[] wanted, Consumer<ConsumerRecord<byte[], byte[]>> out) {
+    List<Stretch> candidates =
+        some.stream()
+            .filter(stretch -> stretch.hashes() == null || hitsIn(stretch, wanted).length > 0)
+            .toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    try (TopicCursor cursor = newCursor()) {
+      long position = -1;
+      for (Stretch stretch : candidates) {
+        if (stretch.from() != position) {
+          cursor.seek(stretch.from());
+        }
+        long[] hits = hitsIn(stretch, wanted);
+        ConsumerRecord<byte[], byte[]> record;
+        while ((record = cursor.next(stretch.to())) != null) {
+          if (stretch.hashes() == null
+              || Arrays.binarySearch(hits, record.offset() & OFFSET_MASK) >= 0) {
+            out.accept(record);
+          }
+        }
+        position = stretch.to();
+      }
+    }
+  }
+
+  /** The ends of the offsets of the records that may have a wanted key, in order. */
+  private static long[] hitsIn(Stretch stretch, long[] wanted) {
+    return Arrays.stream(Objects.requireNonNullElse(stretch.hashes(), new long[0]))
+        .filter(hash -> Arrays.binarySearch(wanted, hash & ~OFFSET_MASK) >= 0)
+        .map(hash -> hash & OFFSET_MASK)
+        .sorted()
+        .toArray();
   }
 
   private TopicCursor newCursor() {
@@ -315,7 +326,10 @@ final class RivalHistory {
     doubt("that one's topic cannot be read: " + Outcomes.describe(failure, rival));
   }
 
-  /** Steps back from an offset until it is before all that matters to a moment, or where the rival began. */
+  /**
+   * Steps back from an offset until it is before all that matters to a moment, or where the rival
+   * began.
+   */
   private long offsetBefore(
       TopicCursor cursor, Moment moment, long from, long topicEnd, boolean isBacklog) {
     long began = Offsets.firstOf(rival, partition.number());
@@ -375,9 +389,13 @@ final class RivalHistory {
     }
   }
 
-  /** Gives each key that a record changes, with the spelling if it stores a row. True for a truncate. */
+  /**
+   * Gives each key that a record changes, with the spelling if it stores a row. True for a
+   * truncate.
+   */
   private boolean read(
-      ConsumerRecord<byte[], byte[]> record, BiConsumer<List<@Nullable Object>, JsonRow.@Nullable Spelling> out) {
+      ConsumerRecord<byte[], byte[]> record,
+      BiConsumer<List<@Nullable Object>, JsonRow.@Nullable Spelling> out) {
     try {
       if (record.value() != null) {
         JsonRow.Spelling spelling = envelope.open(record.value(), event::read);

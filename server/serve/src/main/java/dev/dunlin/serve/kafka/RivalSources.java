@@ -39,6 +39,9 @@ final class RivalSources {
   /** The events of its own partition that are yet to be saved. */
   private @Nullable RivalHistory upcoming;
 
+  /** All events of its own partition. */
+  private @Nullable RivalHistory past;
+
   RivalSources(Shift shift, Relation.Table table, Topic topic) {
     this.shift = shift;
     this.table = table;
@@ -52,6 +55,7 @@ final class RivalSources {
     private final Set<List<@Nullable Object>> keys = new HashSet<>();
     private final Map<RivalHistory, RivalHistory.Search> searches = new HashMap<>();
     private RivalHistory.@Nullable Search ownSearch;
+    private boolean hasReadPast;
 
     Judge(SourceBatch batch) {
       this.batch = batch;
@@ -103,6 +107,38 @@ final class RivalSources {
       if (losesDelete || losesRow) {
         batch.replaceEffect(at, effect.without(losesDelete, losesRow));
       }
+      if (losesDelete
+          && !losesRow
+          && effect.needs().movesTo() != null
+          && shift.connector.partitions() == 1) {
+        completeMove(effect, event.record(), effect.stored() == null ? at + 1 : at);
+      }
+    }
+
+    /** The old key's row is a rival's, so the values that a move leaves out come from the topic. */
+    private void completeMove(
+        Decoder.Effect move, ConsumerRecord<byte[], byte[]> record, int createAt) {
+      Decoder.Effect create =
+          createAt < batch.events().size()
+              ? batch.events().get(createAt).effect()
+              : Decoder.Effect.NONE;
+      @Nullable Object[] row = create.stored();
+      if (row == null
+          || create.needs().unsent().isEmpty()
+          || !StoredRows.keyOf(table, row)
+              .equals(StoredRows.keyOf(table, requireNonNull(move.needs().movesTo())))) {
+        return;
+      }
+      past = past == null ? historyOf(record) : past;
+      if (!hasReadPast) {
+        past.readFrom(0, momentOf(record));
+        hasReadPast = true;
+      }
+      List<@Nullable Object> oldKey = StoredRows.keyOf(table, requireNonNull(move.deleted()));
+      SentValues values =
+          new SentValues(shift.connector, table, oldKey, record.offset(), batch.clockMicros());
+      past.forEachOf(oldKey, values::take);
+      batch.replaceEffect(createAt, values.complete(create));
     }
 
     private Optional<Stored> laterRow(
@@ -126,15 +162,17 @@ final class RivalSources {
     private Map<List<@Nullable Object>, Stored> keptRows() {
       if (ownSearch == null) {
         ConsumerRecord<byte[], byte[]> first = batch.events().getFirst().record();
-        if (upcoming == null) {
-          Partition own = new Partition(shift.connector.id(), first.partition());
-          upcoming = new RivalHistory(shift, table, topic.clusterId(), shift.connector, own);
-        }
-        upcoming.readAhead(first);
+        upcoming = upcoming == null ? historyOf(first) : upcoming;
+        upcoming.readFrom(first.offset(), momentOf(first));
         ownSearch = upcoming.new Search(keys());
       }
       return ownSearch.rows();
     }
+  }
+
+  private RivalHistory historyOf(ConsumerRecord<byte[], byte[]> ownRecord) {
+    Partition own = new Partition(shift.connector.id(), ownRecord.partition());
+    return new RivalHistory(shift, table, topic.clusterId(), shift.connector, own);
   }
 
   private Moment momentOf(ConsumerRecord<byte[], byte[]> record) {

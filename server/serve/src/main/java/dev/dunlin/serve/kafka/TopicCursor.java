@@ -28,14 +28,22 @@ final class TopicCursor implements AutoCloseable {
     this(shift, shift.connector, part, 1);
   }
 
-  /** For a partition of any source. No budget counts its records, so few may be unpacked at a time. */
+  /**
+   * For a partition of any source. No budget counts its records, so few may be unpacked at a time.
+   */
   TopicCursor(Shift shift, Connector source, int part, int pollRecords) {
     this.shift = shift;
     partition = new TopicPartition(source.topic(), part);
     consumer =
         ClientSettings.consumer(
             source,
-            Map.of("fetch.max.bytes", FETCH_BYTES, "fetch.max.wait.ms", 10, "max.poll.records", pollRecords));
+            Map.of(
+                "fetch.max.bytes",
+                FETCH_BYTES,
+                "fetch.max.wait.ms",
+                10,
+                "max.poll.records",
+                pollRecords));
     consumer.assign(List.of(partition));
   }
 

@@ -23,6 +23,17 @@ class RecordArrivalsTest {
   }
 
   @Test
+  void soAreThoseBehindAnOpenTransactionButNotThoseBeforeIt() {
+    RecordArrivals arrivals = new RecordArrivals(null, true);
+    arrivals.note(0, 10, 100_000);
+    arrivals.note(1, 11, 101_000);
+    arrivals.note(2, 12, 102_000);
+    arrivals.noteStall(1);
+    assertThat(LongStream.range(0, 3).map(offset -> arrivals.appendedAfterVersion(offset, 0)))
+        .containsExactly(10L, UNWATCHED | 11, UNWATCHED | 12);
+  }
+
+  @Test
   void recordsThatWaitOrComeInAStallAreInAGapThoughEachTryLooks() {
     RecordArrivals first = new RecordArrivals(null, true);
     first.note(0, 10, 100_000);

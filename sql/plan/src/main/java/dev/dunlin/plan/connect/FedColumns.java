@@ -2,6 +2,7 @@ package dev.dunlin.plan.connect;
 
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
+import java.util.Collection;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +31,24 @@ public final class FedColumns {
             Option.FED_COLUMNS,
             ColumnNotes.text(
                 Stream.concat(ColumnNotes.of(source, Option.FED_COLUMNS).stream(), more.stream())));
+  }
+
+  /** Before format 8 nothing was noted, so records may have filled any added column. */
+  public static Connectors upgraded(Connectors connectors, Collection<Relation> relations) {
+    return new Connectors(
+        connectors.all().stream().map(each -> upgraded(each, relations)).toList(),
+        connectors.lastId());
+  }
+
+  private static Connector upgraded(Connector connector, Collection<Relation> relations) {
+    for (Relation relation : relations) {
+      if (connector.kind() == Connector.Kind.SOURCE
+          && relation instanceof Relation.Table table
+          && table.name().equals(connector.relation())) {
+        return connector.with(with(connector, table, unnoted(connector, table)));
+      }
+    }
+    return connector;
   }
 
   static boolean hadOtherField(Connector source, int column, String name) {
