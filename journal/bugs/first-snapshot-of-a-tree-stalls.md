@@ -7,7 +7,8 @@
 **Cause.** An empty table was filled by several inserts, in no order, and each was checked by itself.
 
 **Fix.** Such a table gets its first snapshot by way of the temporary table, in one statement. That needs the right `TEMPORARY`.
+At first a whole refill ran, which a tester (a model) showed to fail if a trigger sets a column. Now only the insert does.
 
-**Test.** `fixed/test_first_snapshot_of_a_tree_stalls.py`.
+**Test.** `fixed/test_first_snapshot_of_a_tree_stalls.py` and `test_first_snapshot_of_a_tree_is_refused.py`.
 
 **Cost.** A second copy of that snapshot there, while it is written.

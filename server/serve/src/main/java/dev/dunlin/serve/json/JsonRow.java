@@ -37,7 +37,7 @@ public final class JsonRow {
   public static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
 
   private static final String BAD_FORMAT = "22P04";
-  private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?");
+  private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?([eE][-+]?\\d+)?");
 
   /** For a sender that writes some values in a way of its own. */
   public interface Spelling {

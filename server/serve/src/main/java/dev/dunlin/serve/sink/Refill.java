@@ -63,6 +63,10 @@ final class Refill {
    * compared, since 1.0 equals 1.00, NULL equals nothing, and JSON has no equality.
    */
   void apply(List<String> identity) throws SQLException {
+    if (!database.hasRows(table)) {
+      database.run("INSERT INTO %s (%s) SELECT %2$s FROM %3$s".formatted(table, columns, SNAPSHOT));
+      return;
+    }
     boolean isView = database.isView(table);
     if (isView) {
       place = "0, ROW(%s)::text COLLATE \"C\"".formatted(String.join(", ", identity));

@@ -42,6 +42,7 @@ record TargetShape(long oid, String storage, Map<String, Column> columns, List<C
               SELECT coalesce(json_agg(json_build_object(
                 'referred', ARRAY(SELECT attname FROM unnest(confkey) WITH ORDINALITY k (attnum, nth)
                   JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid ORDER BY nth),
+                'isNullable', EXISTS (SELECT FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey) AND NOT attnotnull),
                 'own', ARRAY(SELECT attname FROM unnest(conkey) WITH ORDINALITY k (attnum, nth)
                   JOIN pg_attribute USING (attnum) WHERE attrelid = target AND conrelid = target AND confrelid = target ORDER BY nth))
                 ORDER BY oid), '[]')
@@ -61,7 +62,7 @@ record TargetShape(long oid, String storage, Map<String, Column> columns, List<C
   record Column(int number, long typeOid, int typeModifier, String type) {}
 
   /** {@code own} are the columns that refer, if they are of the same table, and otherwise empty. */
-  record Cascade(List<String> referred, List<String> own) {}
+  record Cascade(List<String> referred, boolean isNullable, List<String> own) {}
 
   /** It holds until the transaction ends. The lock is that of any write. */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {

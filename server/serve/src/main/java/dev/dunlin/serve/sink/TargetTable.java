@@ -63,8 +63,8 @@ final class TargetTable {
   private boolean isKnownToShowRows;
 
   /**
-   * Unique columns there, from which a delete cascades, and whose values a version can delete and
-   * insert again. Such a pair must be written as an update.
+   * All columns there from which a delete cascades, if those are values that a version can delete
+   * and insert again. Such a pair must be written as an update.
    */
   private Optional<List<Integer>> referred = Optional.empty();
 
@@ -101,10 +101,16 @@ final class TargetTable {
     shape = TargetShape.lock(quotedName, database);
     List<String> names = fields.stream().map(Field::name).toList();
     referred =
-        shape.cascades().stream()
-            .map(cascade -> cascade.referred().stream().map(names::indexOf).toList())
-            .filter(places -> !places.contains(-1) && key.filter(places::containsAll).isEmpty())
-            .findFirst();
+        Optional.of(
+                shape.cascades().stream()
+                    .flatMap(cascade -> cascade.referred().stream())
+                    .map(names::indexOf)
+                    .distinct()
+                    .toList())
+            .filter(places ->
+                !places.isEmpty()
+                    && !places.contains(-1)
+                    && key.filter(places::containsAll).isEmpty());
     isInParts = false;
     hasDeleted = false;
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
@@ -238,6 +244,7 @@ final class TargetTable {
   /** The columns by which a refill finds a row again, unless those are all. */
   private Optional<List<Integer>> identity() {
     return referred
+        .filter(_ -> shape.cascades().stream().anyMatch(cascade -> !cascade.isNullable()))
         .filter(places -> key.map(own -> own.containsAll(places)).orElse(true))
         .or(() -> key);
   }

@@ -106,6 +106,7 @@ class RecordValuesTest {
   void aZeroInAnArrayKeepsItsSign() {
     assertThat(read(EXACT, Type.arrayOf(Type.DOUBLE), "[\"NaN\", -0, -0.0, 0, -0.5]"))
         .isEqualTo("{NaN,-0,-0,0,-0.5}");
+    assertThat(read(EXACT, Type.arrayOf(Type.DOUBLE), "[-0e0, -0.0E+00]")).isEqualTo("{-0,-0}");
     assertThat(read(EXACT, Type.arrayOf(Type.INTEGER), "[-0]")).isEqualTo("{0}");
     assertThat(read(EXACT, Type.JSONB, "{\"a\": [-0, -0.0, {}], \"b\": 1.50}"))
         .isEqualTo("{\"a\": [0, 0.0, {}], \"b\": 1.50}");
