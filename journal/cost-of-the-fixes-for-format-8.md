@@ -32,3 +32,12 @@ python3 bench/tollgate/make_queries.py --seed 14101 > queries.sql
 
 The release's first run was not sustained. By the medians, the p99 has doubled, and an event takes a fifth more CPU at the end. The CPU time of whole runs rose by 3%.
 The host was busy, and unevenly so, and the ranges overlap. So a cost at a failover and under expiry is likely, but not proven. Its cause has not been looked for.
+
+It ran again near the end of the fixes, with the seeds 21401 and 21402, on a quieter host. All six runs were sustained.
+
+| commit | p99 of the worst 10 s, ms | p99 of the last 30 s, ms | p99 at the kill, ms | CPU of a run, s | disk for a payment, B | the machine's wait for its host, CPU-seconds |
+|---|---|---|---|---|---|---|
+| 5074c773 | 844, 550, 1,116 | 295, 386, 401 | 1,034, 769, 1,335 | 1,768, 1,585, 1,891 | 1,132, 1,185, 1,149 | 22, 3, 98 |
+| f67b97df | 736, 990, 637 | 234, 344, 240 | 916, 1,205, 836 | 1,696, 1,711, 1,635 | 1,133, 1,128, 1,287 | 4, 14, 6 |
+
+The doubling did not repeat: every range overlaps, and the slower runs are those that waited for the host. Between the two quietest runs, the fixes took 7% more CPU.

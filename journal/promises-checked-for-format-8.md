@@ -33,12 +33,12 @@ A tester of those compared about 10,000 versions of Java subscribers, PostgreSQL
 
 ## The scripts of the reports against `5074c773`
 
-Their 232 cases ran once at `8fce4ad7`, without their controls. 224 passed.
+Their 235 cases ran at `f67b97df`, without their controls. 229 passed.
 
 | cases | outcome |
 |---|---|
-| 1 | `max_by` of a `jsonb` [was wrong again](bugs/lists-sorted-by-text-and-changed-values.md#the-tie-of-max_by-came-back) |
-| 2 | Known issues at the time: fast clocks, and a large version for a webhook |
+| 2 | Known issues: a large version for a webhook, and a dump of a view in another zone, which PostgreSQL refuses |
 | 3 | Their set-up expects a table to lose rows in the middle of a window, or a new view to lack that window. Tables now keep those rows, and views show all rows of theirs |
 | 1 | Its source is now refused, with the wrong unit as the reason |
-| 1 | It needs `nft`, and passed once that was installed |
+
+An earlier run showed that [`max_by` of a `jsonb` was wrong again](bugs/lists-sorted-by-text-and-changed-values.md#the-tie-of-max_by-came-back).
