@@ -90,7 +90,7 @@ Another reviewer (a model), who wrote none of them, read each change to an exist
 | `DumpTest` | The old refusals [were a bug](bugs/schema-dump-fails.md). But any error of PostgreSQL's passed, and the dumps of one table and most dumps of rows had gone. Each case now names its error, and those dumps are back |
 | `OvertakenStatementsTest`, a race with a replace | It had been shortened by its only call with a constant. That case is back, and fails without the fix |
 | `large_replace_beside_rows_is_refused` | Its control took `54000` for a row in error. It needs `22012` again |
-| The same race, since aae87911 | It sends each text whole, to show another bug. So it no longer covers the extended protocol, which was left so |
+| The same race, since aae87911 | It sent each text whole, to show another bug, and so no longer covered the extended protocol. It now runs both ways |
 | `SubscriptionTest` | Stricter: two drafts, two successes and one slot. The old test required the bug |
 | `IdentityTest` | As strict. The old numbers were not PostgreSQL's |
 | `MigratedSourceTest` | Two cases await one more stall, and expect the same rows. One had let a dropped column's path win with no sign, which was the bug |

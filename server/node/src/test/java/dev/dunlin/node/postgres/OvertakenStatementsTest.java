@@ -211,7 +211,8 @@ class OvertakenStatementsTest {
     String query = "SELECT pick(%s) FROM t".formatted(argument);
     List<String> rivals = List.of(replace, "CREATE MATERIALIZED VIEW v AS " + query);
     for (List<String> order : List.of(rivals, rivals.reversed())) {
-      for (boolean isTransaction : List.of(false, true)) {
+      for (String way : List.of("extended", "extended block", "simple", "simple block")) {
+        boolean isTransaction = way.endsWith(" block");
         run(
             db,
             """
@@ -223,7 +224,8 @@ class OvertakenStatementsTest {
         // A text of several statements starts its views ahead of their turns.
         try (Connection author =
             OneSession.connect(
-                new ClientServer(database, database.memory()), "admin&preferQueryMode=simple")) {
+                new ClientServer(database, database.memory()),
+                "admin&preferQueryMode=" + way.replace(" block", ""))) {
           assertThat(outcome(author, overtaken)).isSubsetOf("0A000");
         }
         assertThat(outcome(db, "TABLE v")).as(overtaken).isIn(rows(db, query), List.of("42P01"));
