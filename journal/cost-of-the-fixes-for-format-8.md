@@ -17,6 +17,15 @@ python3 bench/tollgate/make_queries.py --seed 11093 > queries.sql
 
 No cost shows. The runs are short and far below the highest rate, and use no connector, migration or transaction.
 
+It ran again near the end of the fixes, with the seeds 21403 and 21404.
+
+| commit | p99, ms | events for each CPU-second | the machine's wait for its host, CPU-seconds |
+|---|---|---|---|
+| 5074c773 | 170, 77, 82 | 11,101, 11,620, 12,640 | 7, 2, 5 |
+| 61ddcbd1 | 72, 235, 147 | 11,994, 10,784, 8,851 | 5, 77, 129 |
+
+By the medians, the p99 rose by four fifths, and an event took 8% more CPU. But the two slow runs waited far longer for the host, and the one that did not is within the release's range or better. So no cost is shown, and a small one is not ruled out.
+
 ## `hour-six`, with a kill and query changes
 
 ```sh

@@ -26,6 +26,7 @@ final class Gathering {
   private @Nullable Run lastRun;
   private int runCount;
   private int rowCount;
+  private int foldedAway;
   private long[] blockTimes = {};
 
   Gathering(Layout layout, TimeRange times) {
@@ -90,8 +91,26 @@ final class Gathering {
         kept);
   }
 
+  /** How many it has taken. */
   int rowCount() {
-    return rowCount;
+    return rowCount + foldedAway;
+  }
+
+  /** Keeps only what its rows add up to, and so lets go of their blocks. */
+  void fold(long from, long to) {
+    Batch left = rowCount == 0 ? null : toBatch(from, to);
+    int taken = rowCount();
+    parts.clear();
+    packs.clear();
+    batches.clear();
+    lastRun = null;
+    runCount = 0;
+    rowCount = 0;
+    if (left != null) {
+      batches.add(left);
+      rowCount = left.size();
+    }
+    foldedAway = taken - rowCount;
   }
 
   /** The rows at the positions from one up to another, if it has taken any. To be closed. */

@@ -16,6 +16,14 @@ record Sources(
     List<RecentRows> recents) {
   private static final int MANY_RUNS = 32;
 
+  /**
+   * Each run may have two states of a row that is often updated, and no step is shorter than one
+   * key. So rows that are this wide are folded on the way, each time that they come to so much.
+   */
+  private static final long WIDE_ROW_BYTES = 32 << 10;
+
+  private static final long UNFOLDED_BYTES_MAX = 4 << 20;
+
   /** The same with only some of the runs. */
   Sources only(Predicate<Run> test) {
     List<Run> kept = new ArrayList<>(runs);
@@ -91,8 +99,17 @@ record Sources(
       }
     }
     Gathering rows = new Gathering(layout, times, cutoffs);
+    long heldBytes = 0;
     for (Run run : runs) {
+      if (heldBytes > UNFOLDED_BYTES_MAX) {
+        rows.fold(from, to);
+        heldBytes = 0;
+      }
+      int before = rows.rowCount();
       run.readRange(from, to, (block, fromRow, toRow) -> rows.add(run, block, fromRow, toRow));
+      if (layout.sumCount() == 0 && run.info.length() > run.info.rowCount() * WIDE_ROW_BYTES) {
+        heldBytes += (rows.rowCount() - before) * (run.info.length() / run.info.rowCount());
+      }
     }
     for (RecentRows recent : recents) {
       recent.read(from, to, version, layout.timeColumn(), times, some -> rows.add(recent, some));
