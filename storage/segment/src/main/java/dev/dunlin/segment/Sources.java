@@ -107,8 +107,11 @@ record Sources(
       }
       int before = rows.rowCount();
       run.readRange(from, to, (block, fromRow, toRow) -> rows.add(run, block, fromRow, toRow));
-      if (layout.sumCount() == 0 && run.info.length() > run.info.rowCount() * WIDE_ROW_BYTES) {
-        heldBytes += (rows.rowCount() - before) * (run.info.length() / run.info.rowCount());
+      int taken = rows.rowCount() - before;
+      if (taken > 0
+          && layout.sumCount() == 0
+          && run.info.length() > run.info.rowCount() * WIDE_ROW_BYTES) {
+        heldBytes += taken * (run.info.length() / run.info.rowCount());
       }
     }
     for (RecentRows recent : recents) {
