@@ -42,3 +42,8 @@ Their 235 cases ran at `f67b97df`, without their controls. 229 passed.
 | 1 | Its source is now refused, with the wrong unit as the reason |
 
 An earlier run showed that [`max_by` of a `jsonb` was wrong again](bugs/lists-sorted-by-text-and-changed-values.md#the-tie-of-max_by-came-back).
+
+## The benchmark and the package
+
+At `7bec93f0`, with 300 views and 3,000 events/s on four nodes, `hot-root`, `drift`, `storm` and `churn` ran for 20 s each and had right answers, and so did `faults` with a kill, a pause and a cut. [`steady` and `hour-six`](cost-of-the-fixes-for-format-8.md) had them with 3,000 views, a few commits earlier.
+A fresh clone built the package, whose demo had right answers outside the checkout. The known issues' own scripts were not all run again together.
