@@ -57,9 +57,12 @@ final class RowComparison {
     lookup = new KeyLookup(reads);
   }
 
-  /** Goes once through the database's rows, and once through the table's. */
+  /**
+   * Goes once through the database's rows, and once through the table's. A row that is left over
+   * can only be found once it is here, so the events of what made this due must come first.
+   */
   Optional<Finding> compareAll() throws SQLException {
-    awaitTopic();
+    awaitDatabase();
     List<@Nullable Object> last = List.of();
     while (true) {
       long startMillis = Shift.nowMillis();
@@ -169,10 +172,6 @@ final class RowComparison {
     while (!upstream.hasConfirmed(slot, end)) {
       shift.pause(Math.clamp((Shift.nowMillis() - startMillis) / 10, LOOK_MILLIS, LOOK_MILLIS_MAX));
     }
-    awaitTopic();
-  }
-
-  private void awaitTopic() {
     Map<Integer, Long> ends;
     try (Topic topic = new Topic(shift.connector)) {
       ends = topic.ends(topic.shape().partitions());
