@@ -18,10 +18,28 @@ Subscribers then cross the rebuild as after any flood. Rows whose time or window
 The first sample sized its arc by a scan's cost, which counts a wide row as hundreds, and so met no row. It now widens the arc until it has enough.
 
 **What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed. A sample can miss a few very wide rows, and window functions are not sampled. Then subscribers get `55000` as before. `expiry_of_a_partition_ends_subscription` shows that with 150,000 rows, and not with 60,000.
-A view that shows no time, such as a count by merchant, still gets its whole difference as `delete` with the cause `query`. To part the expiry from the missed writes would need the view at the expiry's version, which no rebuild computes.
-The whole difference could be named if no table had been written meanwhile, but only each shard's memory knows that.
-Ending those subscriptions with `55000` instead was weighed, and not built. It would bring this bug back for every copy of such a view, which is right today. So `flooding_expiry_is_called_a_delete` stays open.
 
 **Test.** `LargeExpiryTest`.
 
 **Cost.** Each step reads about 256 rows of a subscribed view for each pass's worth that it stores. That was not measured. A view is rebuilt from seven eighths of the bound on, with all that share its operator.
+
+## A view that shows no time
+
+Such a view, as a count by merchant, got its whole difference as `delete` with the cause `query`, even with no write at all.
+
+**Fix, in part.** Each shard knows when a table was last written, and now also keeps the gap between two writes in which a query version took over. So the answer does not depend on how late a subscriber reads.
+The subscriber's node asks all shards whether the view's tables were written between its last rows and the switch. If none was, the queries are the same and none reads `now()`, only expiry can have made the difference, and all of it is named so.
+Any doubt gives `query`, as before: a shard that has since been opened at a later checkpoint, a node that did not see the switch, or over 16 later switches between writes.
+
+**Test.** `LargeExpiryTest` has three such views, which failed without the fix, and holds that a missed delete or a replace is no expiry.
+
+**Cost.** One question to all shards for each subscriber that crosses such a rebuild. Nothing stored has changed.
+
+**What the attempt did not reach.** With a write during the rebuild, as under any steady load, the rows still come as `delete`. `flooding_expiry_is_called_a_delete` now shows that case. Its first form passes, and is a control.
+
+| option, argued and not built | |
+|---|---|
+| Rebuild the view at the expiry's version first | Shards keep a few seconds of versions, and none across a failover. A rebuild can take hours |
+| Hold writes until the view is back | One view would stop its tables for that long |
+| Name the deletes if the writes were all inserts | An insert removes rows too, under `HAVING`, `NOT EXISTS` or an outer join, or from an aggregate that shows no key. Corrections would stay uncovered |
+| End those subscriptions with `55000` | It would bring this bug back for every copy of such a view, which is right today |

@@ -1,5 +1,7 @@
-"""Rows that leave a view by a retention come as `expire`, with the cause `expiry`, however many they are (R2, SB1)."""
+"""Rows that leave a view by a retention come as `expire`, with the cause `expiry`, also beside writes (R2, SB1)."""
 
+import itertools
+import threading
 from collections import Counter
 
 from rig import expect, spawn, until
@@ -14,7 +16,13 @@ class Counting(Counter):
         return {kind: count for kind, count in list(self.items()) if kind != "progress"}
 
 
-def let_a_case_expire(cluster, rows):
+def pay_other_merchants(cluster, done):
+    session = cluster.session()
+    for number in itertools.takewhile(lambda _: not done.is_set(), itertools.count(1)):
+        session.ask(f"INSERT INTO pay VALUES ({-number}, 2, '')")
+
+
+def let_a_case_expire(cluster, rows, is_written):
     cluster.found()
     cluster.must(
         "CREATE TABLE cases (merchant INT PRIMARY KEY, opened TIMESTAMPTZ) WITH (event_time = 'opened', retention = '50 days')",
@@ -28,15 +36,23 @@ def let_a_case_expire(cluster, rows):
     ended = spawn(cluster.session().link.cursor().copy_expert, text, seen)
     assert until(lambda: seen["progress"], 20), ended
 
+    done = threading.Event()
+    cluster.callback(done.set)
+    if is_written:
+        spawn(pay_other_merchants, cluster, done)
     cluster.must("ALTER TABLE cases SET (retention = '30 days')")
     assert until(lambda: ended.done() or sum(seen.changes().values()) == 100, 90)
     assert not ended.done(), ended.exception()
-    expect(seen.changes() == {("expire", "expiry"): 100}, f"with no write or replace, it got {seen.changes()}")
+    expect(seen.changes() == {("expire", "expiry"): 100}, f"with no delete or replace, it got {seen.changes()}")
 
 
 def test(cluster):
-    let_a_case_expire(cluster, 30_000)
+    let_a_case_expire(cluster, 30_000, is_written=True)
 
 
-def test_control(cluster):
-    let_a_case_expire(cluster, 2_000)
+def test_control_with_no_flood(cluster):
+    let_a_case_expire(cluster, 2_000, is_written=True)
+
+
+def test_control_with_no_write(cluster):
+    let_a_case_expire(cluster, 30_000, is_written=False)

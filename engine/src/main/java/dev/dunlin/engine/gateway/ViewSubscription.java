@@ -8,6 +8,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.message.Question;
 import dev.dunlin.engine.rules.EpochCatalog;
 import dev.dunlin.engine.rules.LastRows;
 import dev.dunlin.engine.rules.PartialVersions;
@@ -74,6 +75,9 @@ final class ViewSubscription implements EpochChanges {
 
   /** Of the last crossing, if an expiry has flooded the view. */
   private volatile Optional<ExpiredRows> expired = Optional.empty();
+
+  /** Whether nothing but expiry has made the last crossing's difference. */
+  private volatile boolean isExpiryAlone;
 
   /** The epochs on both sides of the last crossing. */
   private volatile long crossedFrom;
@@ -272,10 +276,12 @@ final class ViewSubscription implements EpochChanges {
     long firstMissed = kept.getFirst().version() + 1;
     ReplacementDiff own =
         new ReplacementDiff(view, live, kept, epochMin, resumer, gatewayContext, scatterGather);
+    boolean followsExpiry =
+        firstMissed < kept.getFirst().until()
+            && now.catalog().tableDates().isForExpiry(firstMissed);
     try {
       expired =
-          firstMissed < kept.getFirst().until()
-                  && now.catalog().tableDates().isForExpiry(firstMissed)
+          followsExpiry
               ? gatewayContext.expiries.at(own.target, (Relation.View) live, now)
               : Optional.empty();
     } catch (SqlException unknown) {
@@ -283,10 +289,7 @@ final class ViewSubscription implements EpochChanges {
       fail(gap.next(), unknown);
       return;
     }
-    work(
-        own,
-        kept.getFirst().version(),
-        gap.next(),
+    Consumer<Throwable> failed =
         failure -> {
           if (failure instanceof SqlException error && !error.state().equals(SqlState.DISK_FULL)) {
             own.close();
@@ -295,7 +298,24 @@ final class ViewSubscription implements EpochChanges {
           } else {
             fail(gap.next(), failure);
           }
-        });
+        };
+    Consumer<Boolean> start =
+        isAlone -> {
+          isExpiryAlone = isAlone;
+          work(own, kept.getFirst().version(), gap.next(), failed);
+        };
+    Optional<Question.Written> writes =
+        gatewayContext.expiries.writesBetween(kept.getFirst(), own.target);
+    if (followsExpiry && writes.isPresent()) {
+      var _ =
+          scatterGather.ask(
+              own.target.firstVersion(),
+              writes.get(),
+              answer -> start.accept(answer.isEmpty()),
+              failed::accept);
+    } else {
+      start.accept(false);
+    }
   }
 
   /** They are the difference from no rows. */
@@ -374,7 +394,11 @@ final class ViewSubscription implements EpochChanges {
       if (pairing == null) {
         pairing =
             new PairedDifference(
-                done.difference, version, done.target.number(), cause, hidesFailedRows);
+                done.difference,
+                version,
+                done.target.number(),
+                isExpiryAlone ? ChangeCause.EXPIRY : cause,
+                hidesFailedRows);
       }
       Changes paired = pairing.next();
       part = expired.map(rows -> rows.namedIn(paired)).orElse(paired);

@@ -129,6 +129,12 @@ public sealed interface Question {
   record SourceLosers(int source, RelationId table, Map<Long, Long> firstPlaces)
       implements Question {}
 
+  /**
+   * Whether a write has changed any of some tables after an epoch, up to the one asked about. Only
+   * a shard that is sure of none answers with nothing.
+   */
+  record Written(List<RelationId> tables, long after) implements Question {}
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -166,6 +172,10 @@ public sealed interface Question {
                   (place, to) -> to.writeLong(place));
       case SourcePlace place ->
           out.writeByte(81).writeInt(place.source()).writeLong(place.partition());
+      case Written written ->
+          out.writeByte(120)
+              .writeList(written.tables(), RelationId::write)
+              .writeLong(written.after());
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
@@ -202,6 +212,7 @@ public sealed interface Question {
               new RelationId(in.readInt()),
               in.readMap(WireReader::readLong, WireReader::readLong));
       case 81 -> new SourcePlace(in.readInt(), in.readLong());
+      case 120 -> new Written(in.readList(RelationId::read), in.readLong());
       case 21 -> new Uses();
       case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);

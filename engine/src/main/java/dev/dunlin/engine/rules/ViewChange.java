@@ -142,6 +142,19 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
     return replaced.stream().filter(old -> old.name().equals(view.name())).findAny();
   }
 
+  /** Whether its views among some relations all have the queries of those that they replace. */
+  public boolean keepsQueriesOf(Set<RelationId> relations) {
+    Map<RelationId, RelationId> oldIds = new HashMap<>();
+    views.forEach(view -> replacedBy(view).ifPresent(old -> oldIds.put(view.id(), old.id())));
+    return views.stream()
+        .filter(view -> relations.contains(view.id()))
+        .allMatch(view ->
+            replacedBy(view)
+                .map(Relation.View::query)
+                .filter(Rels.mapRelations(view.query(), id -> oldIds.getOrDefault(id, id))::equals)
+                .isPresent());
+  }
+
   boolean hasIdsOf(ViewChange other) {
     return ids(views).equals(ids(other.views)) && ids(replaced).equals(ids(other.replaced));
   }

@@ -128,6 +128,10 @@ final class Answers {
                 tables.anyTie(tie).stream().map(row -> Tagged.of(0, row)).toList();
             case Question.SourceLosers losers ->
                 tables.losers(losers).stream().map(rows -> Tagged.of(0, rows)).toList();
+            case Question.Written written ->
+                tables.mayBeWritten(written, version)
+                    ? List.of(Tagged.of(0, Batch.empty(List.of())))
+                    : List.of();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The event loop has those.
             case Question.Notes _, Question.Sessions _ -> List.of();

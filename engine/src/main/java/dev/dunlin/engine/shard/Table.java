@@ -51,8 +51,7 @@ final class Table {
   private KnownRows noTombstones;
   private Level level;
 
-  /** No write has changed its rows after this epoch. Checkpoints do not keep it. */
-  private long lastWritten;
+  final WrittenEpochs written = new WrittenEpochs();
 
   private final WidestRow widestRow;
 
@@ -125,14 +124,6 @@ final class Table {
     return DryRun.deletes(requireNonNull(tombstones).found(keys), definition);
   }
 
-  void noteWrite(long epoch) {
-    lastWritten = epoch;
-  }
-
-  boolean mayBeWrittenAfter(long epoch) {
-    return lastWritten > epoch;
-  }
-
   /** About the most that its rows take. With no texts or other objects, their width is known. */
   long bytesMax() {
     List<Type> types = definition.types();
@@ -166,7 +157,7 @@ final class Table {
     Batch changes = horizon.latest().kept(all);
     widestRow.note(epoch, changes);
     if (!changes.isEmpty()) {
-      noteWrite(epoch);
+      written.add(epoch);
     }
     change(epoch, changes);
     if (sweep != null && pace != null) {

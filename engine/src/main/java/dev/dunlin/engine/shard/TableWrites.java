@@ -296,7 +296,7 @@ final class TableWrites {
   /** Another write's staged rows would reach the table after the commit. */
   private void check(Command.Guard guard, CatalogVersion catalog) {
     Table table = tables.table(guard.table(), catalog);
-    if (table.mayBeWrittenAfter(guard.readEpoch())
+    if (table.written.mayHaveAny(guard.readEpoch(), Long.MAX_VALUE)
         || tables.stagingTables.on(guard.table()).stream()
             .anyMatch(stage -> !guard.stages().contains(stage.stagingTable.id()))) {
       throw Violations.conflict(

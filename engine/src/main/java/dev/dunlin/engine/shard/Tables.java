@@ -117,7 +117,7 @@ final class Tables {
     for (Relation relation : Lists.concat(catalog.relations(), List.copyOf(HiddenTables.ALL))) {
       if (relation instanceof Relation.Table) {
         Table table = table(relation.id(), catalog);
-        table.noteWrite(cut);
+        table.written.add(cut);
         publishWidth(table);
         deduplicationStore.openAnswersOf(relation.id());
       }
@@ -191,6 +191,13 @@ final class Tables {
     return table == null
         ? List.of()
         : new KeyOrder(question.source(), table.definition(), state).losers(question.firstPlaces());
+  }
+
+  boolean mayBeWritten(Question.Written question, long throughEpoch) {
+    return question.tables().stream()
+        .map(tables::get)
+        .anyMatch(
+            table -> table != null && table.written.mayHaveAny(question.after(), throughEpoch));
   }
 
   long nextPlace(Question.SourcePlace question) {
@@ -401,6 +408,11 @@ final class Tables {
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   void follow(CatalogVersion catalog) {
     if (catalog != followed) {
+      if (catalog.relations().stream()
+          .anyMatch(each -> each.queryVersion() > 1 && followed.find(each.id()).isEmpty())) {
+        // Subscribers may ask much later whether a rebuilt view has missed a write.
+        tables.values().forEach(table -> table.written.keepGap());
+      }
       followed = catalog;
       deduplicationStore.removeAnswersOf(catalog::isDropped);
       tables.forEach((id, table) ->

@@ -22,6 +22,8 @@ class LargeExpiryTest {
   private static final int OLD_ROWS = 6_000;
   private static final String DAILY = "SELECT id, at::date, max(memo) FROM events GROUP BY 1, 2";
 
+  private static final String TIMELESS = "SELECT id, max(memo) FROM events GROUP BY 1";
+
   private final Payments shop = new Payments(Settings.DEFAULT, 1L << 30);
   private final Instant now = shop.console.cluster.calendar();
 
@@ -37,6 +39,8 @@ class LargeExpiryTest {
   @ValueSource(
       strings = {
         DAILY,
+        TIMELESS,
+        "SELECT id, memo, rate FROM events JOIN fx USING (cur)",
         "SELECT * FROM events WHERE cur = 0",
         "SELECT id, at, memo, rate FROM events JOIN fx USING (cur)"
       })
@@ -97,6 +101,49 @@ class LargeExpiryTest {
       shop.console.scheduler.runFor(5_000_000);
       assertThat(changesOf(subscribe(OptionalLong.of(start)))).as(change).isEqualTo(got);
     }
+  }
+
+  @Test
+  void aViewOverTheFloodedOneGetsThemAsExpired() {
+    shop.view("below", TIMELESS);
+    shop.view("v", "SELECT id, max || 'x' FROM below");
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+
+    expire();
+
+    assertThat(changesOf(live)).isEqualTo(Map.of("EXPIRE EXPIRY", OLD_ROWS, "DELETE WRITE", 1));
+  }
+
+  @Test
+  void aDeleteThatAViewWithNoTimeHasMissedIsNoExpiry() {
+    assertThat(changesWithMissed(() -> shop.write("DELETE FROM events WHERE id = -2")))
+        .doesNotContainKey("EXPIRE EXPIRY");
+  }
+
+  @Test
+  void aReplaceOfTheFloodedViewIsNoExpiry() {
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS " + TIMELESS + " HAVING id > -2";
+    assertThat(changesWithMissed(() -> shop.define(replace))).doesNotContainKey("EXPIRE EXPIRY");
+  }
+
+  @Test
+  void aWriteOfAnotherTableLeavesThemExpired() {
+    assertThat(changesWithMissed(() -> shop.write("UPDATE fx SET name = 'other'")))
+        .containsEntry("EXPIRE EXPIRY", OLD_ROWS);
+  }
+
+  private Map<String, Integer> changesWithMissed(Runnable change) {
+    shop.view("v", TIMELESS);
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+    shop.limitPasses(60_000);
+    shop.define("ALTER TABLE events SET (event_time = 'at', retention = '30 days')");
+    shop.console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+    change.run();
+    shop.console.scheduler.runFor(15_000_000);
+    shop.write("DELETE FROM events WHERE id = -1");
+    return changesOf(live);
   }
 
   private void expire() {
