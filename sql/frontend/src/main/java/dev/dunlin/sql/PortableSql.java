@@ -1,5 +1,7 @@
 package dev.dunlin.sql;
 
+import java.util.function.UnaryOperator;
+import dev.dunlin.sql.syntax.SubqueryText;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -33,7 +35,6 @@ import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.query.UserFunctions;
 import dev.dunlin.sql.syntax.Names;
-import dev.dunlin.sql.syntax.QualifiedText;
 import dev.dunlin.sql.syntax.StatementParser;
 import dev.dunlin.sql.syntax.Tokens;
 import java.time.ZoneId;
@@ -101,8 +102,9 @@ public record PortableSql(BindContext context) {
     return firstExact(statement, text -> Index.of(created(text)).equals(Index.of(index)));
   }
 
-  /** {@code sql} is the own text of a view or a function, with schemas before its names. */
-  public String query(Relation view, String sql) {
+  /** The text of a view or a function. {@code qualify} puts schemas before its bare names. */
+  public String query(Relation view, UnaryOperator<String> qualify) {
+    String sql = qualify.apply(ownText(view));
     if (Trees.getDescendants(StatementParser.parse(Tokens.of(sql))).stream()
         .anyMatch(node -> node instanceof JoinContext join && join.ASOF() != null)) {
       return marked("PostgreSQL may take ASOF for an alias.", sql);
@@ -115,15 +117,17 @@ public record PortableSql(BindContext context) {
     return ifPermitted(
         sql,
         () ->
-            unlessRefused(() -> Optional.of(checked(view, sql)))
+            unlessRefused(() -> Optional.of(checked(view, sql, qualify)))
                 .map(text -> function.map(each -> typed(text, each)).orElse(text))
                 .orElseGet(() -> marked("Its text cannot be checked.", sql)));
   }
 
-  private String checked(Relation view, String sql) {
+  private String checked(Relation view, String sql, UnaryOperator<String> qualify) {
     List<PlainView.Input> inputs = Readers.inputsOf(view);
-    DerivedTable meant = rowsOf(view);
-    String own = view instanceof PlainView plain ? plain.sql() : ((Relation.View) view).sql();
+    Binding binding = binding();
+    SubqueryText subqueries = binding.plainViews().takeNotesOn(view);
+    DerivedTable meant = rowsOf(view, binding);
+    String own = ownText(view);
     if (!meant.equals(rowsOf(inUtc(view, own, inputs)))) {
       ZoneId zone =
           view instanceof PlainView plain ? plain.zone() : ((Relation.View) view).text().zone();
@@ -133,16 +137,15 @@ public record PortableSql(BindContext context) {
             () -> named(view, sql, found -> meant.equals(rowsOf(inUtc(view, sql, found)))))
         .or(() ->
             unlessRefused(() ->
-                QualifiedText.withSubqueries(
-                        own, name -> Readers.inputNamed(name, inputs).map(this::asWritten))
+                subqueries.write(own, name -> Readers.inputNamed(name, inputs).map(this::asWritten))
+                    .map(qualify)
                     .flatMap(text -> named(view, text, _ -> true))))
         .orElseGet(() -> marked("Its text would not find the same relations and columns.", sql));
   }
 
   /** Whether it reads a column that only a grouped primary key decides. */
   public boolean needsPrimaryKeys(Relation view) {
-    String sql = view instanceof PlainView plain ? plain.sql() : ((Relation.View) view).sql();
-    if (!sql.toLowerCase(Locale.ROOT).contains("group")) {
+    if (!ownText(view).toLowerCase(Locale.ROOT).contains("group")) {
       return false;
     }
     Binding binding = binding();
@@ -240,6 +243,10 @@ public record PortableSql(BindContext context) {
             columns,
             Names.quoteIfNeeded(schemas.schemaOf(input.name())),
             Names.quoteIfNeeded(schemas.bareName(input.name())));
+  }
+
+  private static String ownText(Relation view) {
+    return view instanceof PlainView plain ? plain.sql() : ((Relation.View) view).sql();
   }
 
   private DerivedTable rowsOf(Relation view) {

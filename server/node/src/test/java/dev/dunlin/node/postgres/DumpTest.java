@@ -34,6 +34,7 @@ class DumpTest {
   @AfterEach
   void dropAll() throws Exception {
     run(db, "DROP SCHEMA s CASCADE");
+    run(db, "DROP SCHEMA IF EXISTS u CASCADE");
     db.close();
   }
 
@@ -49,6 +50,12 @@ class DumpTest {
         "CREATE FUNCTION z(n INT) RETURNS INT RETURN n / 10; CREATE FUNCTION y(n INT) RETURNS INT AS 'SELECT n + 1' LANGUAGE SQL; CREATE FUNCTION a(k INT) RETURNS INT RETURN (SELECT z(net) FROM pay WHERE id = k GROUP BY id); CREATE VIEW v AS SELECT a(id), s.z(y(net)) FROM pay",
         "CREATE FUNCTION d() RETURNS DATE RETURN ('2020-01-01'); CREATE FUNCTION n() RETURNS INT RETURN NULL; CREATE FUNCTION q() RETURNS INT AS 'SELECT ''1''' LANGUAGE SQL; CREATE VIEW v AS SELECT d(), n(), q()",
         "ALTER TABLE pay RENAME TO t; CREATE VIEW v AS SELECT t.id FROM t; ALTER TABLE t RENAME TO pay; CREATE TABLE t (id INT)",
+        "CREATE VIEW v AS SELECT *, count(*) FROM pay GROUP BY id; ALTER TABLE pay ADD fee INT",
+        "CREATE MATERIALIZED VIEW v AS SELECT p.n, pay.gross FROM ONLY pay, pay p (i, g, n) GROUP BY p.i, pay.id, ROLLUP (p.g); ALTER TABLE pay RENAME gross TO old",
+        "CREATE FUNCTION z(k INT) RETURNS INT RETURN (SELECT s.pay.net FROM pay WHERE id = k GROUP BY id); CREATE VIEW w AS SELECT id, net FROM pay GROUP BY id; CREATE VIEW v AS SELECT z(s.pay.id), s.pay.*, w.net AS n FROM s.pay, w; ALTER TABLE pay RENAME net TO old",
+        "CREATE VIEW v AS SELECT (SELECT s.pay.net + pay.net FROM (SELECT 1 AS net) pay) AS n, count(s.pay.*), pay.gross FROM pay GROUP BY id, 1; ALTER TABLE pay RENAME net TO old",
+        "CREATE VIEW v AS SELECT (SELECT s.pay.net) + 1 AS n FROM pay GROUP BY (SELECT s.pay.net); ALTER TABLE pay RENAME net TO old",
+        "CREATE SCHEMA u; CREATE TABLE u.pay (id INT PRIMARY KEY, net INT); CREATE VIEW v AS SELECT s.pay.net, u.pay.net AS other FROM s.pay LEFT JOIN u.pay USING (id) GROUP BY s.pay.id, u.pay.id; ALTER TABLE pay RENAME net TO old",
         "ALTER TABLE pay ADD tags VARCHAR(3)[] DEFAULT '{a,b}'; CREATE VIEW v AS SELECT tags[2] FROM pay",
         "CREATE TABLE t (id INT, gone INT, d DATE DEFAULT '2027-01-01' CHECK (d - 1 < d + interval '1 day' AND - -id > -1)); ALTER TABLE t DROP gone; CREATE VIEW v AS TABLE t",
         "CREATE INDEX ON pay ((id::text), (net + 1), coalesce(net, 0)) WHERE id::text LIKE '1%'; CREATE VIEW v AS TABLE pay",

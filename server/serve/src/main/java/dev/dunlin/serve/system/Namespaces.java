@@ -1,5 +1,6 @@
 package dev.dunlin.serve.system;
 
+import java.util.function.UnaryOperator;
 import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
@@ -96,11 +97,11 @@ record Namespaces(SearchPath path) {
     if (sql == null) {
       return null;
     }
-    String text = QualifiedText.of(sql, hidden);
+    UnaryOperator<String> qualify = text -> QualifiedText.of(text, hidden);
     return " %s;"
         .formatted(
-            dump.map(exact -> exact.query(relation, text))
-                .orElseGet(() -> Describing.noted(text, relation)));
+            dump.map(exact -> exact.query(relation, qualify))
+                .orElseGet(() -> Describing.noted(qualify.apply(sql), relation)));
   }
 
   private Schemas schemas() {

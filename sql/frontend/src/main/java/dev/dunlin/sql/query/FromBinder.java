@@ -137,13 +137,13 @@ final class FromBinder {
           };
       Range range =
           Range.of(relation.get(), rows.types(), parts.getLast(), new Expr.ReadVersion(), symbols);
-      return leaf(
-          rows,
-          Named.values(range.columns()),
+      Range seen =
           views
               .visible(relation.get(), parts, range)
               .in(views.writtenSchema(relation.get(), parts))
-              .as(alias));
+              .as(alias);
+      views.noteItem(name, seen);
+      return leaf(rows, Named.values(range.columns()), seen);
     }
     BindContext.VirtualRelation virtual =
         binding.findVirtual(name).orElseThrow(() -> binding.missing(name));

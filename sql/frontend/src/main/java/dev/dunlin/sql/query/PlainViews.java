@@ -22,6 +22,7 @@ import dev.dunlin.sql.grammar.SqlParser.QueryContext;
 import dev.dunlin.sql.relational.FailingConditions;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.StatementParser;
+import dev.dunlin.sql.syntax.SubqueryText;
 import dev.dunlin.sql.syntax.Tokens;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,6 +68,11 @@ public final class PlainViews {
   /** Whether a stored text is bound for its own sake, so that no session's search path counts. */
   private boolean isRebinding;
 
+  /** The inputs of the stored text that is to be rewritten, and the notes for that. */
+  private List<Relation.PlainView.Input> rewrittenInputs = List.of();
+
+  private @Nullable SubqueryText rewritten;
+
   PlainViews(Binding binding) {
     this.binding = binding;
   }
@@ -101,6 +107,22 @@ public final class PlainViews {
   /** Quoted bodies read their stored inputs, whatever this session's search path would find. */
   public void trustQuotedBodies() {
     isRebinding = true;
+  }
+
+  /** Notes that are filled when this view's or function's stored text is bound again. */
+  public SubqueryText takeNotesOn(Relation view) {
+    rewrittenInputs = Readers.inputsOf(view);
+    rewritten = new SubqueryText();
+    return rewritten;
+  }
+
+  /** Present while that text is bound. No text that it reads has its inputs, or it would recur. */
+  Optional<SubqueryText> notes() {
+    return Optional.ofNullable(rewritten).filter(_ -> rewrittenInputs.equals(inside));
+  }
+
+  void noteItem(NameContext name, Range range) {
+    notes().ifPresent(notes -> notes.noteItem(name, range.schema(), range.alias()));
   }
 
   boolean keepsInputs() {

@@ -57,7 +57,13 @@ public record Scope(
   }
 
   /** The item that qualifies a column or a star. */
-  Range range(List<String> qualifier, NameContext node) {
+  Range range(List<String> qualifier, NameContext node, Binding binding) {
+    Range found = range(qualifier, node);
+    binding.plainViews().noteItem(node, found);
+    return found;
+  }
+
+  private Range range(List<String> qualifier, NameContext node) {
     String alias = qualifier.getLast();
     String schema = qualifier.size() > 1 ? qualifier.get(qualifier.size() - 2) : "";
     Range inNoSchema = null;
@@ -90,7 +96,7 @@ public record Scope(
     Scope first =
         parts.size() == 1
             ? this
-            : EMPTY.with(List.of(range(parts.subList(0, parts.size() - 1), node)));
+            : EMPTY.with(List.of(range(parts.subList(0, parts.size() - 1), node, binding)));
     for (Scope scope = first; scope != null; scope = scope.outer) {
       List<Expr> found = matching(scope.columns, name);
       if (found.isEmpty() && Range.isHidden(name)) {

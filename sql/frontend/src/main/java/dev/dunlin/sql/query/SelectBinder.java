@@ -1,5 +1,6 @@
 package dev.dunlin.sql.query;
 
+import dev.dunlin.sql.syntax.SubqueryText;
 import static dev.dunlin.sql.query.Calls.apply;
 import static java.util.Objects.requireNonNull;
 
@@ -138,6 +139,7 @@ final class SelectBinder {
       List<Expr> all = new ArrayList<>(ties);
       all.addAll(keys);
       all.addAll(dependents(keys, read));
+      noteDecided(sets, read);
       flow =
           aggregates.group(
               flow,
@@ -396,14 +398,31 @@ final class SelectBinder {
 
   /** A primary key that is in every set decides its table's columns that are in none. */
   private List<List<Expr>> withDependents(List<List<Expr>> sets, List<Expr> read) {
+    List<Expr> decided = decidedInAll(sets, read);
+    return sets.stream().map(set -> Lists.concat(set, decided)).toList();
+  }
+
+  private void noteDecided(List<List<Expr>> sets, List<Expr> read) {
+    SubqueryText notes = binding.plainViews().notes().orElse(null);
+    if (notes == null) {
+      return;
+    }
+    List<Expr> decided = decidedInAll(sets, read);
+    for (Range range : from.ranges()) {
+      range.columns().stream()
+          .filter(column -> decided.contains(column.value()))
+          .forEach(column -> notes.noteDecided(node, range.schema(), range.alias(), column.name()));
+    }
+  }
+
+  /** The dependents that every set decides and none has. */
+  private List<Expr> decidedInAll(List<List<Expr>> sets, List<Expr> read) {
     List<Expr> common =
         sets.getFirst().stream()
             .filter(key -> sets.stream().allMatch(set -> set.contains(key)))
             .toList();
-    List<Expr> decided =
-        dependents(common, read).stream()
-            .filter(column -> sets.stream().noneMatch(set -> set.contains(column)))
-            .toList();
-    return sets.stream().map(set -> Lists.concat(set, decided)).toList();
+    return dependents(common, read).stream()
+        .filter(column -> sets.stream().noneMatch(set -> set.contains(column)))
+        .toList();
   }
 }

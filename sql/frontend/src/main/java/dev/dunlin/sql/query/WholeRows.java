@@ -18,7 +18,7 @@ final class WholeRows {
 
   /** A value that is NULL exactly where an outer join has padded the row. */
   static Expr counted(WholeRowContext node, ExpressionBinder binder) {
-    Range range = binder.scope.range(Names.parts(node.name()), node.name());
+    Range range = binder.scope.range(Names.parts(node.name()), node.name(), binder.binding);
     if (!(node.getParent().getParent() instanceof CallContext call)
         || !Names.function(call.functionName()).equals("count")
         || call.DISTINCT() != null

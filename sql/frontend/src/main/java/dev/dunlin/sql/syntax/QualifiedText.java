@@ -3,7 +3,6 @@ package dev.dunlin.sql.syntax;
 import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.sql.grammar.SqlParser.CommonTableContext;
 import dev.dunlin.sql.grammar.SqlParser.FunctionNameContext;
-import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.TableFunctionContext;
 import dev.dunlin.sql.grammar.SqlParser.WholeTableContext;
@@ -12,10 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -58,45 +55,7 @@ public final class QualifiedText {
     return text.toString();
   }
 
-  /**
-   * Puts a query in place of each relation's name for which there is one. Empty if such a name may
-   * be that of a WITH, or is a function's argument.
-   */
-  public static Optional<String> withSubqueries(
-      String sql, Function<List<String>, Optional<String>> queries) {
-    ParseTree query = StatementParser.parse(Tokens.of(sql));
-    Set<String> common = commonNames(query);
-    StringBuilder text = new StringBuilder(sql);
-    for (ParserRuleContext node : relationNames(query).reversed()) {
-      if (!(node instanceof NameContext name)) {
-        return Optional.empty();
-      }
-      List<String> parts = Names.relation(name);
-      Optional<String> rows = queries.apply(parts);
-      if (rows.isEmpty()) {
-        continue;
-      }
-      if (parts.size() == 1 && common.contains(parts.getFirst())) {
-        return Optional.empty();
-      }
-      Token first = name.getStart();
-      String subquery = "(" + rows.get() + ")";
-      if (!(name.getParent() instanceof NamedTableContext table && table.alias() != null)) {
-        subquery += " AS " + Names.quoteIfNeeded(parts.getLast()) + " ";
-      }
-      if (name.getParent() instanceof WholeTableContext whole) {
-        first = whole.getStart();
-        subquery = "SELECT * FROM " + subquery;
-      }
-      text.replace(
-          sql.offsetByCodePoints(0, first.getStartIndex()),
-          sql.offsetByCodePoints(0, name.getStop().getStopIndex() + 1),
-          subquery);
-    }
-    return Optional.of(text.toString());
-  }
-
-  private static Set<String> commonNames(ParseTree query) {
+  static Set<String> commonNames(ParseTree query) {
     Set<String> names = new HashSet<>();
     for (ParseTree node : Trees.getDescendants(query)) {
       if (node instanceof CommonTableContext table) {
@@ -107,7 +66,7 @@ public final class QualifiedText {
   }
 
   /** In the order of the text. */
-  private static List<ParserRuleContext> relationNames(ParseTree query) {
+  static List<ParserRuleContext> relationNames(ParseTree query) {
     List<ParserRuleContext> names = new ArrayList<>();
     for (ParseTree node : Trees.getDescendants(query)) {
       if (node instanceof NamedTableContext table) {
