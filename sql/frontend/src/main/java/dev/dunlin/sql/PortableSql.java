@@ -1,7 +1,5 @@
 package dev.dunlin.sql;
 
-import java.util.function.UnaryOperator;
-import dev.dunlin.sql.syntax.SubqueryText;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -36,6 +34,7 @@ import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.query.UserFunctions;
 import dev.dunlin.sql.syntax.Names;
 import dev.dunlin.sql.syntax.StatementParser;
+import dev.dunlin.sql.syntax.SubqueryText;
 import dev.dunlin.sql.syntax.Tokens;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -46,6 +45,7 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.tree.Trees;
@@ -137,7 +137,8 @@ public record PortableSql(BindContext context) {
             () -> named(view, sql, found -> meant.equals(rowsOf(inUtc(view, sql, found)))))
         .or(() ->
             unlessRefused(() ->
-                subqueries.write(own, name -> Readers.inputNamed(name, inputs).map(this::asWritten))
+                subqueries
+                    .write(own, name -> Readers.inputNamed(name, inputs).map(this::asWritten))
                     .map(qualify)
                     .flatMap(text -> named(view, text, _ -> true))))
         .orElseGet(() -> marked("Its text would not find the same relations and columns.", sql));

@@ -55,7 +55,7 @@ class DumpTest {
         "CREATE FUNCTION z(k INT) RETURNS INT RETURN (SELECT s.pay.net FROM pay WHERE id = k GROUP BY id); CREATE VIEW w AS SELECT id, net FROM pay GROUP BY id; CREATE VIEW v AS SELECT z(s.pay.id), s.pay.*, w.net AS n FROM s.pay, w; ALTER TABLE pay RENAME net TO old",
         "CREATE VIEW v AS SELECT (SELECT s.pay.net + pay.net FROM (SELECT 1 AS net) pay) AS n, count(s.pay.*), pay.gross FROM pay GROUP BY id, 1; ALTER TABLE pay RENAME net TO old",
         "CREATE VIEW v AS SELECT (SELECT s.pay.net) + 1 AS n FROM pay GROUP BY (SELECT s.pay.net); ALTER TABLE pay RENAME net TO old",
-        "CREATE SCHEMA u; CREATE TABLE u.pay (id INT PRIMARY KEY, net INT); CREATE VIEW v AS SELECT s.pay.net, u.pay.net AS other FROM s.pay LEFT JOIN u.pay USING (id) GROUP BY s.pay.id, u.pay.id; ALTER TABLE pay RENAME net TO old",
+        "CREATE SCHEMA u; CREATE TABLE u.pay (id INT PRIMARY KEY, net INT); CREATE VIEW v AS SELECT s.pay.net, u.pay.net AS other, count(u.pay.*) FROM s.pay LEFT JOIN u.pay USING (id) GROUP BY s.pay.id, u.pay.id; ALTER TABLE pay RENAME net TO old",
         "ALTER TABLE pay ADD tags VARCHAR(3)[] DEFAULT '{a,b}'; CREATE VIEW v AS SELECT tags[2] FROM pay",
         "CREATE TABLE t (id INT, gone INT, d DATE DEFAULT '2027-01-01' CHECK (d - 1 < d + interval '1 day' AND - -id > -1)); ALTER TABLE t DROP gone; CREATE VIEW v AS TABLE t",
         "CREATE INDEX ON pay ((id::text), (net + 1), coalesce(net, 0)) WHERE id::text LIKE '1%'; CREATE VIEW v AS TABLE pay",
@@ -163,6 +163,41 @@ class DumpTest {
     assertThat(dump("--schema-only").start().inputReader().readAllAsString())
         .contains("GRANT UPDATE ON TABLE s.pay TO \"A b\";")
         .doesNotContain("REVOKE", "AUTHORIZATION");
+  }
+
+  @Test
+  void aDumpHasTheOwnersThatItsAuthorMaySee() throws Exception {
+    define(
+        """
+        CREATE USER "Dump ann"; CREATE USER dump_bob; CREATE SCHEMA u AUTHORIZATION "Dump ann";
+        GRANT USAGE ON SCHEMA s, u TO PUBLIC; GRANT SELECT ON pay TO PUBLIC; CREATE TABLE t (id SERIAL)\
+        """);
+    try (Connection ann = CLUSTER.connect(0, "&user=Dump+ann")) {
+      run(ann, "CREATE VIEW u.v AS TABLE s.pay");
+      run(ann, "CREATE MATERIALIZED VIEW u.m AS TABLE s.pay");
+      run(ann, "CREATE INDEX ON u.m (net)");
+      run(ann, "CREATE FUNCTION u.f() RETURNS INT RETURN 1");
+    }
+    run(db, "GRANT SELECT ON u.v TO dump_bob");
+    ProcessBuilder owned = dump("--schema-only");
+    owned.command().remove("--no-owner");
+    assertThat(textOf(owned).lines().filter(line -> line.contains(" OWNER TO ")))
+        .map(line -> line.replaceFirst("ALTER [A-Z ]+", "").replace(" OWNER TO", ""))
+        .filteredOn(line -> !line.equals("public admin;"))
+        .containsExactlyInAnyOrder(
+            "s admin;",
+            "s.pay admin;",
+            "s.t admin;",
+            "s.t_id_seq admin;",
+            "u \"Dump ann\";",
+            "u.v \"Dump ann\";",
+            "u.m \"Dump ann\";",
+            "u.f() \"Dump ann\";");
+    assertThat(textOf(owned))
+        .contains("GRANT SELECT ON TABLE u.v TO dump_bob;")
+        .doesNotContain("REVOKE", "AUTHORIZATION");
+    owned.command().add("--username=dump_bob");
+    assertThat(textOf(owned)).contains("u.v OWNER TO dunlin;").doesNotContain("Dump ann");
   }
 
   @Test

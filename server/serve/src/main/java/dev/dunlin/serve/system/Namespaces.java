@@ -1,6 +1,5 @@
 package dev.dunlin.serve.system;
 
-import java.util.function.UnaryOperator;
 import dev.dunlin.core.Lists;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

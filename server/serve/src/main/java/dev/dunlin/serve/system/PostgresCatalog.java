@@ -33,6 +33,7 @@ public final class PostgresCatalog implements SystemCatalog {
   private final Supplier<SessionFacts> session;
   private @Nullable Catalog catalog;
   private @Nullable Namespaces names;
+  private @Nullable Boolean isDump;
   private @Nullable Map<Long, Check> checks;
 
   record Check(Relation table, String name, Supplier<String> condition) {
@@ -122,9 +123,14 @@ public final class PostgresCatalog implements SystemCatalog {
 
   /** Present if the search path is empty, which is how pg_dump asks for SQL that stands alone. */
   Optional<PortableSql> dump() {
-    return names().path().schemas().stream().allMatch(String::isEmpty)
-        ? Optional.of(new PortableSql(session().names()))
-        : Optional.empty();
+    if (isDump == null) {
+      isDump = session().names().searchPath().stream().allMatch(String::isEmpty);
+    }
+    return isDump ? Optional.of(new PortableSql(session().names())) : Optional.empty();
+  }
+
+  Roles roles() {
+    return new Roles(this);
   }
 
   Catalog withIndexes() {

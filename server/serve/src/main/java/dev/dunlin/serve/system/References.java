@@ -37,8 +37,7 @@ record References(PostgresCatalog of) {
                       isOid(given)
                           ? given
                           : String.join(".", Names.split(CatalogCells.text(given))));
-          case "regrole" ->
-              given -> among(List.of(new Reference(Describing.OWNER_OID, Describing.OWNER)), given);
+          case "regrole" -> given -> among(of.roles().all(), given);
           default -> null;
         });
   }

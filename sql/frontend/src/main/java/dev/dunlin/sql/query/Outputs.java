@@ -94,7 +94,8 @@ public final class Outputs {
   private static List<Named> star(ItemContext item, ExpressionBinder binder) {
     Scope scope = binder.scope;
     if (item.name() != null) {
-      scope = scope.with(List.of(scope.range(Names.parts(item.name()), item.name(), binder.binding)));
+      scope =
+          scope.with(List.of(scope.range(Names.parts(item.name()), item.name(), binder.binding)));
     } else if (scope.ranges().isEmpty()) {
       throw Errors.syntax(item, "SELECT * with no tables specified is not valid");
     }

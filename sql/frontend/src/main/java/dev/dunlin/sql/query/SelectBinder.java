@@ -1,6 +1,5 @@
 package dev.dunlin.sql.query;
 
-import dev.dunlin.sql.syntax.SubqueryText;
 import static dev.dunlin.sql.query.Calls.apply;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.sql.syntax.SubqueryText;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -31,7 +31,17 @@ final class WholeRows {
     if (range.primaryKey().isEmpty()) {
       throw Errors.unsupported(node, "a count of whole rows with no primary key in an outer join");
     }
-    return range.primaryKey().getFirst();
+    Expr key = range.primaryKey().getFirst();
+    binder
+        .binding
+        .plainViews()
+        .notes()
+        .ifPresent(notes ->
+            range.columns().stream()
+                .filter(column -> column.value().equals(key))
+                .forEach(column ->
+                    notes.noteCounted(node, range.schema(), range.alias(), column.name())));
+    return key;
   }
 
   private static boolean hasOuterJoin(ParserRuleContext node) {

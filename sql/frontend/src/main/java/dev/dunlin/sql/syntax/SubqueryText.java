@@ -1,5 +1,7 @@
 package dev.dunlin.sql.syntax;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.sql.grammar.SqlParser.AliasContext;
 import dev.dunlin.sql.grammar.SqlParser.ColumnContext;
 import dev.dunlin.sql.grammar.SqlParser.JoinContext;
@@ -7,6 +9,7 @@ import dev.dunlin.sql.grammar.SqlParser.NameContext;
 import dev.dunlin.sql.grammar.SqlParser.NamedTableContext;
 import dev.dunlin.sql.grammar.SqlParser.SelectContext;
 import dev.dunlin.sql.grammar.SqlParser.TableFunctionContext;
+import dev.dunlin.sql.grammar.SqlParser.WholeRowContext;
 import dev.dunlin.sql.grammar.SqlParser.WholeTableContext;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +44,9 @@ public final class SubqueryText {
   /** What primary keys decide, by the end of their GROUP BY. */
   private final Map<Integer, Set<Column>> decided = new HashMap<>();
 
+  /** The key's column that stands for a counted {@code t.*}, by its start. */
+  private final Map<Integer, Column> counted = new HashMap<>();
+
   /** The names that several items have, of which at most one could keep it without a schema. */
   private final Set<String> shared = new HashSet<>();
 
@@ -56,6 +62,11 @@ public final class SubqueryText {
     decided
         .computeIfAbsent(end(select.grouping().getLast()), _ -> new LinkedHashSet<>())
         .add(new Column(new Item(schema, name), column));
+  }
+
+  /** Notes a column that is NULL exactly where an outer join has padded a counted row. */
+  public void noteCounted(WholeRowContext node, String schema, String name, String column) {
+    counted.put(start(node), new Column(new Item(schema, name), column));
   }
 
   /**
@@ -81,13 +92,18 @@ public final class SubqueryText {
       }
     }
     for (ParseTree node : Trees.getDescendants(query)) {
-      if (node instanceof NameContext name && !isInFrom(name) && items.containsKey(start(name))) {
+      if (node instanceof WholeRowContext row && counted.containsKey(start(row))) {
+        edits.put(
+            start(row), new Edit(end(row), qualified(requireNonNull(counted.get(start(row))))));
+      } else if (node instanceof NameContext name
+          && !isInFrom(name)
+          && items.containsKey(start(name))) {
         Item item = item(name);
         String text =
             name.getParent() instanceof ColumnContext
                 ? qualified(new Column(item, Names.parts(name).getLast()))
                 : alias(item);
-        edits.put(start(name), new Edit(end(name), text));
+        edits.putIfAbsent(start(name), new Edit(end(name), text));
       }
     }
     decided.forEach((end, columns) ->
@@ -95,7 +111,9 @@ public final class SubqueryText {
             end,
             new Edit(
                 end,
-                columns.stream().map(this::qualified).collect(Collectors.joining(", ", ", ", " ")))));
+                columns.stream()
+                    .map(this::qualified)
+                    .collect(Collectors.joining(", ", ", ", " ")))));
     StringBuilder text = new StringBuilder(sql);
     edits
         .reversed()
