@@ -29,3 +29,6 @@ A wrong guess was that the gateway's copy of the shards' rows was to blame. They
 With `ORDER BY` or `LIMIT`, and in a write, those columns decide which rows come first, so they cannot go. That is `filter_on_a_series_is_too_large`.
 An independent tester (a model) found the same refusal under `array_agg`, which needs the order too, and with a second series: `second_series_is_too_large`. No fix was tried for those.
 Running the series and its filter on the shards is untried. It would send more wherever the filter keeps many elements.
+
+A fixer (a model) read these plans later, and changed nothing. Under `ORDER BY`, `LIMIT` and `array_agg`, it is what the shards send that is too large. Equal rows could be numbered after the series and its filter, by row and place, but shards would then have to run series.
+A second series gets a real sort, since the rank between the two series loses the first one's order (`Rels.comesInOrder`). `Query.asItComes` cannot tell that sort from one that was asked for. With `ORDER BY NULL::int`, that query answered.
