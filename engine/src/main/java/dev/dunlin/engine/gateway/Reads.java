@@ -368,7 +368,8 @@ final class Reads {
 
   /**
    * If the tables have reached the version, the cluster is whole and only a view is still at work,
-   * as on a large correction. A query that could not take an older version then waits for it.
+   * as on a large correction. A query that could not take an older version then waits for it. So it
+   * does during an upgrade's rebuild, whose steps for all views at once hold up the tables too.
    */
   private boolean goesOnWaiting(Read read, Cluster cluster) {
     long waitedMillis = gatewayContext.nowMillis() - read.wantedAtMillis;
@@ -381,7 +382,8 @@ final class Reads {
             .map(Relation::id)
             .limit(1)
             .toList();
-    return cluster.finishedFor(table) >= read.versionWanted
+    return (cluster.finishedFor(table) >= read.versionWanted
+            || ViewStates.isUpgrading(cluster.rulesAfter(cluster.finished() - 1)))
         && !read.query.usesVersion()
         && waitsForWork(read);
   }

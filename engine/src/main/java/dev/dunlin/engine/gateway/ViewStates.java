@@ -74,6 +74,17 @@ final class ViewStates {
         .isPresent();
   }
 
+  /** Whether any view is still as an earlier release has built it. */
+  static boolean isUpgrading(EpochCatalog epochCatalog) {
+    return epochCatalog.catalog().relations().stream()
+        .filter(Relation.View.class::isInstance)
+        .anyMatch(view ->
+            epochCatalog.catalog().level() != Level.NEWEST
+                || suspensionOf(view.id(), epochCatalog)
+                    .filter(why -> why.reason().equals(Suspension.UPGRADE))
+                    .isPresent());
+  }
+
   /** How the view of an origin is suspended, if it keeps its last rows until it is built again. */
   static Optional<Suspension> floodedWithRows(RelationId origin, EpochCatalog epochCatalog) {
     return epochCatalog

@@ -52,20 +52,21 @@ final class LoneGateway implements Cluster, Loop {
   final Writes writes;
   long nowMillis;
   final GatewayContext gatewayContext;
-  private final EpochCatalog epochCatalog =
+  long finished;
+  long versionWithAllSaved;
+  final CatalogHistory history =
       new CatalogHistory(
-              new CatalogStateMachine.Listener() {
-                @Override
-                public void defined(long ticket, long version, boolean changed) {}
+          new CatalogStateMachine.Listener() {
+            @Override
+            public void defined(long ticket, long version, boolean changed) {}
 
-                @Override
-                public void rejected(long ticket, SqlException error) {}
+            @Override
+            public void rejected(long ticket, SqlException error) {}
 
-                @Override
-                public void applied(List<Command.ControlRecord> controlRecords, long version) {}
-              },
-              0)
-          .epochCatalog();
+            @Override
+            public void applied(List<Command.ControlRecord> controlRecords, long version) {}
+          },
+          0);
 
   LoneGateway() {
     Memory memory = new Memory(1L << 30, () -> false);
@@ -136,7 +137,12 @@ final class LoneGateway implements Cluster, Loop {
 
   @Override
   public EpochCatalog epochCatalog() {
-    return epochCatalog;
+    return history.epochCatalog();
+  }
+
+  @Override
+  public EpochCatalog rulesAfter(long version) {
+    return history.rulesAt(version + 1).orElseThrow();
   }
 
   @Override
@@ -146,12 +152,12 @@ final class LoneGateway implements Cluster, Loop {
 
   @Override
   public long finished() {
-    return 0;
+    return finished;
   }
 
   @Override
   public long versionWithAllSaved() {
-    return 0;
+    return versionWithAllSaved;
   }
 
   @Override

@@ -405,8 +405,9 @@ class SinkMigrationsTest {
         pair.here("ALTER TABLE @ DROP x");
         pair.here("ALTER TABLE @ ADD x " + type);
       }
-      hook.isDown = false;
+      // Until then, a request from before the last change may be on its way.
       pair.awaitSink("@_w", "stalled", "accept_gap");
+      hook.isDown = false;
       pair.here("ALTER SINK @_w SET (accept_gap = 'true')");
       awaitEqual("webhook", () -> hook.rows(List.of("id")), List.of("id=1|x=null"));
       assertThat(hook.bodies.getFirst().get("snapshot").asBoolean()).isTrue();
