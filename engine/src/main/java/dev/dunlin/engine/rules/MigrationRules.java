@@ -15,7 +15,9 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.FormerDefaults;
 import dev.dunlin.plan.connect.FormerNames;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +98,18 @@ final class MigrationRules {
       throw Violations.replaced(view.name());
     }
     Set<RelationId> read = new HashSet<>();
-    Drops.inputs(view, catalog).forEach(id -> catalog.addWithInputs(id, read));
+    Deque<RelationId> unvisited = new ArrayDeque<>(Drops.inputs(view, catalog));
+    while (!unvisited.isEmpty()) {
+      RelationId id = unvisited.pop();
+      if (catalog.level().isAtLeast(Level.V8)
+          && view instanceof Relation.PlainView
+          && !read.contains(id)
+          && catalog.find(id).orElse(null) instanceof Relation.PlainView below) {
+        // A widening changes its columns, and leaves it its id.
+        unvisited.addAll(Drops.inputs(below, catalog));
+      }
+      catalog.addWithInputs(id, read);
+    }
     inputs.forEach(input -> read.add(input.id()));
     for (RelationId id : read) {
       if (catalog

@@ -1,9 +1,6 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.Type;
-import dev.dunlin.expr.Expr;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -19,14 +16,8 @@ public final class SealPause {
   private SealPause() {}
 
   public static Relation.Table tableFor(StagedName name, Collection<RelationId> tables) {
-    return new Relation.Table(
-        Relation.UNASSIGNED,
-        tables.stream()
-            .map(SealPause::word)
-            .collect(Collectors.joining("", name.text() + MARK, "")),
-        List.of(new Field("unused", Type.BIGINT, false)),
-        List.of(0),
-        List.of(new Expr.Literal(Type.BIGINT, null)));
+    return name.emptyTable(
+        tables.stream().map(SealPause::word).collect(Collectors.joining("", MARK, "")));
   }
 
   /** Those that the commit of these stages is to wait for. */

@@ -1,8 +1,12 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Field;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.expr.Expr;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -38,6 +42,16 @@ public record StagedName(long process, long serial) {
 
   public void write(WireWriter out) {
     out.writeLong(process).writeLong(serial);
+  }
+
+  /** A table that serves only as a sign to other nodes, by the end of its name. */
+  public Relation.Table emptyTable(String ending) {
+    return new Relation.Table(
+        Relation.UNASSIGNED,
+        text() + ending,
+        List.of(new Field("unused", Type.BIGINT, false)),
+        List.of(0),
+        List.of(new Expr.Literal(Type.BIGINT, null)));
   }
 
   public String text() {

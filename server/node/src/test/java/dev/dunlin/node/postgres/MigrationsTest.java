@@ -24,11 +24,15 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** Renames, and changes of columns, under live views. */
@@ -273,6 +277,43 @@ class MigrationsTest {
     assertThat(stateOf(db, "ALTER TABLE t ALTER n TYPE bigint")).isEqualTo("2BP01");
     assertThat(stateOf(db, "ALTER TABLE t DROP junk")).isEqualTo("2BP01");
     assertThat(stateOf(db, "INSERT INTO t (id, n) VALUES (3, 9000000000)")).isEqualTo("22003");
+  }
+
+  /** Two authors take turns, so that an uncommitted view is in the way until one has to wait. */
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE t ALTER id TYPE bigint, plain, ROLLBACK",
+    "ALTER TABLE t ALTER n TYPE bigint, v, COMMIT",
+    "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT min(n) AS n FROM t, v, COMMIT"
+  })
+  void newViewsDoNotStarveIt(String change, String read, String end) throws Exception {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT max(n) AS n FROM t");
+    run(db, "CREATE VIEW plain AS SELECT id FROM t");
+    run(db, "SET statement_timeout = '60s'");
+    String create = "CREATE VIEW over_%d AS SELECT * FROM " + read;
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        Connection third = CLUSTER.connect(2)) {
+      List<Connection> authors = List.of(other, third);
+      run(other, "BEGIN; " + create.formatted(0));
+      Future<String> changed = threads.submit(() -> outcome(db, change));
+      int count = 1;
+      for (; !changed.isDone(); count++) {
+        Connection next = authors.get(count % 2);
+        String begin = "BEGIN; " + create.formatted(2 * count);
+        Future<?> begun = threads.submit(() -> run(next, begin));
+        try {
+          begun.get(1, TimeUnit.SECONDS);
+        } catch (TimeoutException _) {
+          // It waits for the change, which waits for the other author.
+        }
+        run(authors.get((count + 1) % 2), create.formatted(2 * count - 1) + "; " + end);
+        begun.get();
+      }
+      run(authors.get((count + 1) % 2), "COMMIT");
+      assertThat(changed.get()).isEqualTo("0");
+      String last = "SELECT * FROM over_" + 2 * (count - 1);
+      assertThat(rows(db, last)).hasSameElementsAs(rows(db, "TABLE " + read));
+    }
   }
 
   @Test

@@ -205,8 +205,25 @@ public sealed interface Command {
         Supplier<Bound> binding,
         Consumer<Optional<List<Field>>> checkFields)
         throws IOException {
+      try (ViewPauses pauses = new ViewPauses(session)) {
+        return run(session, values, first, binding, checkFields, pauses);
+      }
+    }
+
+    private Result run(
+        Session session,
+        List<Expr.Literal> values,
+        Bound first,
+        Supplier<Bound> binding,
+        Consumer<Optional<List<Field>>> checkFields,
+        ViewPauses pauses)
+        throws IOException {
       Bound bound = first;
       for (int attempt = 0; ; attempt++) {
+        if (bound.statement() instanceof Statement.Define define
+            && pauses.awaitOthers(define.definition())) {
+          bound = binding.get();
+        }
         Statement statement = bound.statement();
         if (statement instanceof Statement.Write) {
           // Drivers send a statement again after this error, so it must come before the write.
@@ -259,6 +276,9 @@ public sealed interface Command {
             throw error;
           }
           session.deferred().definitions().checkMayWaitAgain(error, attempt);
+          if (statement instanceof Statement.Define define) {
+            pauses.noteLost(define.definition());
+          }
         }
         Catalogs.awaitChange(session, attempt);
         bound = binding.get();

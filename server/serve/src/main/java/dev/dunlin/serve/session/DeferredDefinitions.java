@@ -68,6 +68,11 @@ final class DeferredDefinitions {
     return pending.stepCount() > 0;
   }
 
+  /** Of the relations that it has made, and not committed. */
+  List<String> createdNames() {
+    return pending.createdNames();
+  }
+
   void bindAgainWith(Function<Catalog, Definition> again) {
     binder = again;
   }

@@ -54,7 +54,7 @@ final class DefinitionCommit {
       TableReads reads,
       Consumer<Optional<Database.TableChanges>> saveRows) {
     session.waiter().beginStatement(session.settings().timeoutMillis());
-    try {
+    try (ViewPauses pauses = new ViewPauses(session)) {
       for (int attempt = 0; ; attempt++) {
         try {
           CommitScope scope = CommitScope.NONE;
@@ -83,6 +83,7 @@ final class DefinitionCommit {
             throw Violations.conflict(error.getMessage());
           }
           session.deferred().definitions().checkMayWaitAgain(error, attempt);
+          pending.steps().forEach(step -> pauses.noteLost(step.definition()));
         }
         Catalogs.awaitChange(session, attempt);
       }

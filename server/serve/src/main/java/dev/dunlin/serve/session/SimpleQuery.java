@@ -88,6 +88,7 @@ public final class SimpleQuery {
               && !started.containsKey(create.relation().name())
               && context.missedNames().stream().noneMatch(started::containsKey)
               && session.deferred().definitions().mayCreateNow(create)
+              && !ViewPauses.isAnyOnInputsOf(create, session.database().catalog())
           ? Optional.of(create)
           : Optional.empty();
     } catch (SqlException _) {

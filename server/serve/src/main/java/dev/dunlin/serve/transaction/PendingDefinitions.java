@@ -111,6 +111,10 @@ public final class PendingDefinitions {
     return List.copyOf(created.keySet());
   }
 
+  public List<String> createdNames() {
+    return List.copyOf(created.values());
+  }
+
   public int holderCount() {
     return created.size();
   }
