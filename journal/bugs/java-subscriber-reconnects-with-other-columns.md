@@ -14,4 +14,4 @@
 
 **A gap.** A reconnection also ended at a change of an added column that the subscriber never had. After such a refusal the client now tries once more with its stamp, and the node judges only the columns that this names. The request has its version inverted, so an older node refuses just that call. `aJavaSubscriberOutlivesColumnsThatItNeverKnew` was seen to fail.
 
-**Cost.** Released clients still end there, and so does one whose table has had over 32 migrations.
+**Cost.** Released clients still end there, and so does one whose table has had over 32 migrations. `old_java_subscriber_ends_at_an_unknown_column` shows the first.

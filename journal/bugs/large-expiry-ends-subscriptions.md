@@ -18,6 +18,7 @@ Subscribers then cross the rebuild as after any flood. Rows whose time or window
 The first sample sized its arc by a scan's cost, which counts a wide row as hundreds, and so met no row. It now widens the arc until it has enough.
 
 **What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed. A sample can miss a few very wide rows, and window functions are not sampled. Then subscribers get `55000` as before. `expiry_of_a_partition_ends_subscription` shows that with 150,000 rows, and not with 60,000.
+`expiry_of_a_few_wide_rows_ends_subscription` shows the missed sample with 150 rows of 1 MB among 100,000 narrow ones. With no narrow ones, or with 60 wide ones, the subscriber went on.
 
 **Test.** `LargeExpiryTest`.
 

@@ -9,6 +9,6 @@
 **Fix.** The readers of one table take turns. Each checks, saves, and tells the others of its last event before the next may check. That holds for PostgreSQL's snapshots too.
 To order them in `Whereabouts` was weighed. It needs a transaction's end to know which sources to wait for.
 
-**Test.** `fixed/moved_rows_are_lost_without_metadata.py`, with a real connector.
+**Test.** `fixed/test_moved_rows_are_lost_without_metadata.py`, with a real connector.
 
 **Cost.** Such sources no longer save at the same time, nor read the next batch during a save. It was not measured. A moved row may be missing for a moment, as `unchecked = 'transactions'` allows.

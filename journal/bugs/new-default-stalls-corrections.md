@@ -12,3 +12,7 @@ At first a source that was created later still stalled. The catalog and its back
 **Test.** `MigratedSourceTest.aCorrectionKeepsTheDefaultThatItsRowOnceGot` and `aNewSourceKnowsTheConstantDefaultsFromBeforeIt`.
 
 **Cost.** One more stored option of a source, and up to 256 defaults for each table in the catalog.
+
+## What is left
+
+`new_source_stalls_at_an_old_default`: a later source still stalls if the old default was computed, or was changed before format 8, which kept no former defaults.

@@ -22,7 +22,7 @@
 
 **Fix.** Such a client sends back whatever id it was told. It is now told an alias: a 31-bit hash of the cluster, the table's number and its first version. A plain number with no stamp, which only an earlier release can have told it, is taken only for a table from before versions first skipped.
 
-**Chosen against.** Refusing all such writes once a cluster has gone back. A cluster cannot tell that from a cold start, so every upgrade would have shut those clients out. Hashing the columns too would give one table two ids, and the old client orders its writes by id. So a column that was added in a lost history is still unguarded for it.
+**Chosen against.** Refusing all such writes once a cluster has gone back. A cluster cannot tell that from a cold start, so every upgrade would have shut those clients out. Hashing the columns too would give one table two ids, and the old client orders its writes by id. So a column that was added in a lost history is still unguarded for it: `old_java_client_fills_another_column`.
 
 **Test.** `RestoredClientTest`, whose write with no stamp was saved without the fix.
 

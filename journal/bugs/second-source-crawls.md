@@ -8,11 +8,12 @@
 
 **Fix.** A batch searches each stretch once. A key's hash has the end of its record's offset, so only those records are parsed. A poll takes 32.
 
-**Test.** `fixed/second_source_crawls.py`. In one run on crowded cores it read all within its 60 s, and its control took 24 s.
+**Test.** `fixed/test_second_source_crawls.py`. In one run on crowded cores it read all within its 60 s, and its control took 24 s.
 
 **Cost.** The rows that were found are held for the whole batch.
 
 ## What is left
 
 Each batch may still fetch the other's whole topic, so the time still grows with the square of the moved rows, though far more slowly. Larger topics were not tried.
+In `second_source_fetches_a_topic_many_times`, the broker sent 20 times the bytes of all topics for 150,000 moved rows, and 9 times for 50,000. With the keys in order it sent 5 times, at both sizes.
 To hold all that is needed of each record was weighed. It takes about 64 bytes for each, and so would help only where the topic is small.

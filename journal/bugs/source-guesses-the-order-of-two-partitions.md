@@ -28,3 +28,5 @@ For the same reason, no record of an added partition is marked: each doubling du
 A fixer (a model) tried that stall: `KeyOrder` took each moved record for a tie unless it came after the other was saved. `close_records_go_by_timestamps` then passed, but two cases of `KeyOrderTest` failed, in which a later timestamp must decide. It was undone.
 No rule can keep both. Two records that come between two looks leave the same topic in either order, so a slow clock's correction cannot be told from an earlier record with a right clock.
 To store the look that first saw each record would shorten the window of a source that lags, but not close it. That was not built.
+
+While the cluster refuses writes, nothing is saved, and [no record is marked](open-transaction-lets-timestamps-decide.md). In `refused_source_guesses_the_order`, the disks are full and the correction comes 5 s after its record. All six sources kept the old value, with no stall or reject.

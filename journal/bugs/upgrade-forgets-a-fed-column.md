@@ -8,6 +8,6 @@
 
 **Fix.** The upgrade to level 8 notes all added columns of each source's table. So does the restore of an older backup.
 
-**Test.** `fixed/upgrade_forgets_a_fed_column.py`. The restore has no test of this.
+**Test.** `fixed/test_upgrade_forgets_a_fed_column.py`. The restore has no test of this.
 
 **Cost.** A change of type that is begun before the upgrade and finished after it stalls the source, until its error is followed.
