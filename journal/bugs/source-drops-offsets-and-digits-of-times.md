@@ -21,3 +21,22 @@ A record's timestamp is cut to its column's precision. Rounding would let a row 
 
 An older source still rounds: `older_source_changes_values`. A column cannot hold the digits, and to stop or to reject would break a working pipeline at the upgrade.
 It is no longer silent. It logs its first rounding before it saves the row, and shows as stalled until it has `extra_decimals`. `RecordValuesTest` and that script test this.
+
+### The attempt to close it
+
+A fixer (a model) gave older sources the rules of new ones: nanoseconds are a bad record, and a [type that Debezium misreads](debezium-misreads-bits-and-documents.md) stops the source.
+Both cases of the script then passed. But two pipelines that follow the manual of `5074c773` broke at the upgrade, on node processes, in one run each:
+
+| pipeline | after the upgrade |
+|---|---|
+| JSON times with nine decimals, into a `TIMESTAMP` | All 100 new records were rejects. The 100 before it had been saved |
+| A `real` into a `DOUBLE PRECISION` | A new row with the exact value 2.5 did not arrive, which is [an earlier bug](upgrade-stops-a-source-with-a-widened-real.md) again |
+
+So it was undone. A step in the upgrade could set `extra_decimals = 'round'` first, but whoever took it would have today's values, and whoever missed it would lack whole rows for the sake of under a microsecond.
+
+| option, argued and not built | |
+|---|---|
+| Save the digits | A time has 64 bits of microseconds, as in PostgreSQL. So such a record is either changed or not saved |
+| Stall, and reject nothing | Nothing is lost, but the pipeline still stops at the upgrade |
+| Refuse only a rounding that carries into the next second or day | It would pass the script, leave all other values rounded, and refuse a working pipeline's records at random |
+| Decode the bits from the upgrade on | One column would hold both forms, a delete would miss an old row that has bits in its key, and a reader that decodes base64 would break |
