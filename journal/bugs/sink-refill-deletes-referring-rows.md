@@ -6,7 +6,7 @@ Found by an independent tester (a model) of the connectors to PostgreSQL.
 
 **Cause.** Each snapshot began by deleting all the table's rows.
 
-**Fix.** `Refill` loads the snapshot into a temporary table, and writes the difference. Rows that swap unique values are still deleted and inserted, but only if no foreign key refers to the table.
+**Fix.** `Refill` loads the snapshot into a temporary table, and writes the difference. Rows that swap unique values are still deleted and inserted, but only if no other table's row refers to them.
 
 **Test.** `SinksBeyondKafkaTest.aRefillLeavesTheRowsThatOtherTablesReferTo`.
 

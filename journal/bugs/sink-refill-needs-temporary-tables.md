@@ -6,8 +6,8 @@ Found by an independent tester (a model) of the fixes of sinks, before any relea
 
 **Cause.** Each such sink refills once at the upgrade, and a refill had come to need a temporary table.
 
-**Fix.** Without that right, the sink deletes and inserts all rows in one transaction, unless a foreign key, a trigger on deletes or a rule would see that. Accepting the old bookmark was not chosen: it helps no view and no later refill, and the refill mends what the old release wrote wrongly.
+**Fix.** Without that right, the sink deletes and inserts all rows in one transaction, unless a trigger on deletes or a rule would see that, or [a foreign key could lose data](sink-update-cascades-to-other-rows.md). Accepting the old bookmark was not chosen: it helps no view and no later refill, and the refill mends what the old release wrote wrongly.
 
 **Test.** `SinksBeyondKafkaTest.aRefillNeedsTemporaryTablesOnlyIfDeletesWouldReachFurther`.
 
-**Cost.** Such a user rewrites the whole table, and columns that only the table has return to their defaults. A table that others refer to still needs the right.
+**Cost.** Such a user rewrites the whole table, and columns that only the table has return to their defaults. A table that other tables' rows refer to still needs the right.

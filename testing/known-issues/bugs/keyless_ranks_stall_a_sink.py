@@ -1,4 +1,4 @@
-"""Rows with no key shift a unique value. A foreign key acts on deletes, though no row refers to them."""
+"""Rows with no key shift a unique value. Another table's row refers to one of them."""
 
 from rig import expect, until
 from scenes.pair import Pair
@@ -15,22 +15,24 @@ def expect_equal(pair, there=COPY):
     expect(until(lambda: pair.agree("TABLE t ORDER BY 1", there), 20), f"the sink shows {pair.state('k')}")
 
 
-def run(cluster, action):
+def run(cluster, deferrable):
     pair = Pair(cluster)
     pair.postgres.must(
-        "CREATE TABLE copy (id int PRIMARY KEY, rank int UNIQUE)",
-        f"CREATE TABLE notes (id int REFERENCES copy {action})",
+        f"CREATE TABLE copy (id int PRIMARY KEY, rank int UNIQUE {deferrable})",
+        "CREATE TABLE notes (id int REFERENCES copy ON DELETE CASCADE)",
     )
     cluster.must("CREATE TABLE t (id INT, rank INT)", "INSERT INTO t SELECT i, i FROM generate_series(1, 20) i")
     start(pair, ", key = 'id'")
     expect_equal(pair)
+    pair.postgres.must("INSERT INTO notes VALUES (5)")
     cluster.must("UPDATE t SET rank = rank + 1")
     expect_equal(pair)
+    expect(pair.postgres.must("TABLE notes"), "the note is gone")
 
 
 def test(cluster):
-    run(cluster, "ON DELETE CASCADE")
+    run(cluster, "")
 
 
 def test_control(cluster):
-    run(cluster, "")
+    run(cluster, "DEFERRABLE")

@@ -1,9 +1,9 @@
-"""A table refers to itself ON DELETE SET NULL. One version deletes a parent, and moves or deletes its child."""
+"""A table refers to itself ON DELETE SET NULL. One version deletes two rows that are each other's boss."""
 
 from rig import expect, until
 from scenes.pair import Pair
 
-COPY = "TABLE copy ORDER BY 1"
+COPY = "SELECT id, boss FROM copy ORDER BY 1"
 
 
 def start(pair, more="", user="postgres"):
@@ -15,33 +15,25 @@ def expect_equal(pair, there=COPY):
     expect(until(lambda: pair.agree("TABLE t ORDER BY 1", there), 20), f"the sink shows {pair.state('k')}")
 
 
-def run(cluster, change, user="postgres"):
+def run(cluster, user):
     pair = Pair(cluster)
     pair.postgres.must(
-        "CREATE TABLE copy (id int PRIMARY KEY, desk int UNIQUE, boss int REFERENCES copy ON DELETE SET NULL)",
+        "CREATE TABLE copy (id int PRIMARY KEY, boss int REFERENCES copy ON DELETE SET NULL, own serial)",
         "CREATE USER plain",
         "GRANT ALL ON SCHEMA public TO plain",
-        "GRANT ALL ON copy TO plain",
+        "GRANT ALL ON copy, copy_own_seq TO plain",
         "REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC",
     )
-    cluster.must(
-        "CREATE TABLE t (id INT PRIMARY KEY, desk INT, boss INT)",
-        "INSERT INTO t SELECT i, i, CASE WHEN i BETWEEN 11 AND 20 THEN i - 10 END FROM generate_series(1, 30) i",
-    )
+    cluster.must("CREATE TABLE t (id INT PRIMARY KEY, boss INT)", "INSERT INTO t VALUES (1, 2), (2, 1), (3, NULL)")
     start(pair, user=user)
     expect_equal(pair)
-    cluster.must(f"BEGIN; {change}; COMMIT")
+    cluster.must("DELETE FROM t WHERE id < 3")
     expect_equal(pair)
-
-
-def test_successor_takes_the_desk(cluster):
-    leave = "UPDATE t SET boss = NULL WHERE boss <= 10; DELETE FROM t WHERE id <= 10"
-    run(cluster, f"{leave}; INSERT INTO t VALUES (40, 1, NULL)")
 
 
 def test_user_has_no_temporary_tables(cluster):
-    run(cluster, "DELETE FROM t WHERE id <= 20", "plain")
+    run(cluster, "plain")
 
 
 def test_control(cluster):
-    run(cluster, "DELETE FROM t WHERE id > 20; INSERT INTO t VALUES (40, 21, NULL)", "plain")
+    run(cluster, "postgres")

@@ -202,6 +202,110 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void parentsLeaveWithTheirChildrenAndNeedNoRefill() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT, boss INT); INSERT INTO @ SELECT i, i, CASE WHEN i > 10 THEN i - 10 END FROM generate_series(1, 30) i");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, boss INT REFERENCES @ ON DELETE SET NULL)");
+    pair.sinkToTable("@", "");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.here(
+        "BEGIN; UPDATE @ SET boss = NULL WHERE id > 20; DELETE FROM @ WHERE id <= 20; INSERT INTO @ VALUES (40, 1, NULL); COMMIT");
+    awaitSameThere(all);
+    assertThat(pair.here("SELECT count(last_error) FROM dunlin.sinks")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ON DELETE CASCADE", ""})
+  void aRefillReusesUniqueValuesInATableThatRefersToItself(String action) throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT, boss INT); INSERT INTO @ VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2), (4, 4, 3)");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, boss INT REFERENCES @ %s); CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE)"
+            .formatted(action));
+    pair.sinkToTable("@", "");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.here("UPDATE @ SET desk = 5 - desk WHERE id IN (2, 3)");
+    awaitSameThere(all);
+    pair.there("INSERT INTO notes VALUES (1), (2), (4)");
+    pair.here(
+        "BEGIN; DELETE FROM @ WHERE id = 1; INSERT INTO @ VALUES (5, 3, NULL); UPDATE @ SET desk = 1, boss = 5 WHERE id = 2; COMMIT");
+    awaitSameThere(all);
+    assertThat(pair.there("TABLE notes")).containsExactly("2", "4");
+  }
+
+  @Test
+  void rowsWithNoKeySwapAUniqueValueUnlessThatWouldCascade() throws Exception {
+    pair.here("CREATE TABLE @ (id INT, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2), (3, 3)");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE)");
+    pair.sinkToTable("@", ", key = 'id'");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there("INSERT INTO notes VALUES (3)");
+    pair.here("UPDATE @ SET rank = 3 - rank WHERE id < 3");
+    awaitSameThere(all);
+    pair.here("UPDATE @ SET rank = 4 - rank WHERE id > 1");
+    awaitStall("duplicate");
+    pair.here("UPDATE @ SET rank = id + 10");
+    awaitSameThere(all);
+    assertThat(pair.there("TABLE notes")).containsExactly("3");
+  }
+
+  @Test
+  void aDeleteThatCascadesBackByAnotherTableStallsIt() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, team INT); INSERT INTO @ VALUES (1, NULL)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, team INT);
+        CREATE TABLE teams (id INT PRIMARY KEY, lead INT REFERENCES @ ON DELETE CASCADE);
+        ALTER TABLE @ ADD FOREIGN KEY (team) REFERENCES teams ON DELETE SET NULL\
+        """);
+    pair.sinkToTable("@", "");
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there("INSERT INTO teams VALUES (7, 1)");
+    pair.here("INSERT INTO @ VALUES (2, 7)");
+    awaitSameThere(all);
+    pair.here("DELETE FROM @ WHERE id = 1");
+    awaitStall("refers to one that is gone");
+    pair.here("UPDATE @ SET team = NULL");
+    awaitSameThere(all);
+  }
+
+  @Test
+  void aRefillKeepsWhatRefersToAValueWhoseKeyHasChanged() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, email TEXT); INSERT INTO @ VALUES (1, 'a')");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, email TEXT UNIQUE)");
+    pair.sinkToTable("@", "");
+    awaitSameThere("TABLE @");
+    pair.there(
+        "CREATE TABLE mails (email TEXT REFERENCES @ (email) ON DELETE CASCADE); INSERT INTO mails VALUES ('a')");
+    pair.there("VACUUM FULL @");
+    pair.here("BEGIN; DELETE FROM @; INSERT INTO @ VALUES (2, 'a'); COMMIT");
+    awaitSameThere("TABLE @");
+    assertThat(pair.there("TABLE mails")).containsExactly("a");
+  }
+
+  @Test
+  void aNullInOneReferredColumnLetsNoUpdateCascadeFromAnother() throws Exception {
+    pair.here("CREATE TABLE @ (id INT, email TEXT, n INT); INSERT INTO @ VALUES (1, NULL, 0)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, email TEXT UNIQUE, n INT);
+        CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE, email TEXT REFERENCES @ (email) ON DELETE CASCADE)\
+        """);
+    pair.sinkToTable("@", ", key = 'id'");
+    awaitSameThere("TABLE @");
+    pair.there("INSERT INTO notes VALUES (1)");
+    pair.here("UPDATE @ SET n = 1");
+    awaitSameThere("TABLE @");
+    assertThat(pair.there("SELECT id FROM notes")).containsExactly("1");
+  }
+
+  @Test
   void aRefillSeesTheLastDigitsOfAFloat() throws Exception {
     pair.there("ALTER DATABASE %s SET extra_float_digits = 0".formatted(pair.login("PGDATABASE")));
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, x REAL); INSERT INTO @ VALUES (1, 12345.67)");
@@ -273,6 +377,29 @@ class SinksBeyondKafkaTest {
     pair.here("ALTER TABLE @ ADD b INT DEFAULT 4");
     awaitStall("temporary");
     assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  @Test
+  void withNoTemporaryTablesAForeignKeyStallsItOnlyWhileARowRefers() throws Exception {
+    pair.here("CREATE TABLE @ (id INT, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE USER @_writer PASSWORD '%s';
+        CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE);
+        GRANT ALL ON SCHEMA public TO @_writer; GRANT ALL ON @ TO @_writer;
+        REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC\
+        """
+            .formatted(pair.login("PGPASSWORD"), pair.login("PGDATABASE")));
+    pair.here(
+        pair.sinkStatement("@_s", "@", ", key = 'id'")
+            .replaceFirst("username = '.*?'", "username = '@_writer'"));
+    String all = "SELECT * FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there("INSERT INTO notes VALUES (1)");
+    pair.here("UPDATE @ SET rank = 3 - rank");
+    awaitStall("temporary");
+    assertThat(pair.there("DELETE FROM notes RETURNING id")).containsExactly("1");
+    awaitSameThere(all);
   }
 
   @Test

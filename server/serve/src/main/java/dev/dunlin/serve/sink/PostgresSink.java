@@ -161,8 +161,9 @@ public final class PostgresSink {
   private void beginAs(String writerName) throws SQLException {
     // The driver gives a session this machine's zone, by which a TIMESTAMP would be shifted.
     // Rows are compared by their texts, so those need all digits of a float.
+    // The queries of the catalog are costed so high that each delivery could compile them.
     database.run(
-        "SELECT set_config('application_name', ?, true), set_config('timezone', 'UTC', true), set_config('extra_float_digits', '3', true)",
+        "SELECT set_config('application_name', ?, true), set_config('timezone', 'UTC', true), set_config('extra_float_digits', '3', true), set_config('jit', 'off', true)",
         writerName);
   }
 

@@ -13,8 +13,15 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param storage changes whenever the table may have lost its rows with no DELETE
  * @param cascades the foreign keys by which a delete from it changes other rows
+ * @param cascadesBack whether a delete can reach its other rows by way of another table, or under a
+ *     view
  */
-record TargetShape(long oid, String storage, Map<String, Column> columns, List<Cascade> cascades) {
+record TargetShape(
+    long oid,
+    String storage,
+    Map<String, Column> columns,
+    List<Cascade> cascades,
+    boolean cascadesBack) {
   /**
    * Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it.
    */
@@ -42,11 +49,17 @@ record TargetShape(long oid, String storage, Map<String, Column> columns, List<C
               SELECT coalesce(json_agg(json_build_object(
                 'referred', ARRAY(SELECT attname FROM unnest(confkey) WITH ORDINALITY k (attnum, nth)
                   JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid ORDER BY nth),
-                'isNullable', EXISTS (SELECT FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey) AND NOT attnotnull),
                 'own', ARRAY(SELECT attname FROM unnest(conkey) WITH ORDINALITY k (attnum, nth)
                   JOIN pg_attribute USING (attnum) WHERE attrelid = target AND conrelid = target AND confrelid = target ORDER BY nth))
                 ORDER BY oid), '[]')
               FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
+            'cascadesBack', (
+              WITH RECURSIVE acting AS NOT MATERIALIZED (SELECT conrelid, confrelid, conparentid FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')),
+              reached (other) AS (
+                SELECT conrelid FROM acting WHERE confrelid IN (TABLE parts) AND conrelid NOT IN (TABLE parts)
+                UNION SELECT conrelid FROM acting JOIN reached ON confrelid = other WHERE conrelid NOT IN (TABLE parts))
+              SELECT EXISTS (SELECT FROM acting WHERE conrelid IN (TABLE parts)
+                AND (confrelid IN (TABLE reached) OR confrelid = conrelid AND conrelid <> target AND conparentid = 0))),
             'columns', (
               WITH RECURSIVE typed AS (
                 SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
@@ -62,7 +75,7 @@ record TargetShape(long oid, String storage, Map<String, Column> columns, List<C
   record Column(int number, long typeOid, int typeModifier, String type) {}
 
   /** {@code own} are the columns that refer, if they are of the same table, and otherwise empty. */
-  record Cascade(List<String> referred, boolean isNullable, List<String> own) {}
+  record Cascade(List<String> referred, List<String> own) {}
 
   /** It holds until the transaction ends. The lock is that of any write. */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {

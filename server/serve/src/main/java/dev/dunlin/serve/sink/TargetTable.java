@@ -19,7 +19,6 @@ import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,8 +38,17 @@ import org.jspecify.annotations.Nullable;
 final class TargetTable {
   private static final int BATCH_CHARACTERS = 256 << 10;
 
-  /** A statement, which is for one row unless it inserts. */
-  private record Step(String sql, boolean inserts) {}
+  private static final int HELD_CHARACTERS_MAX = 4 << 20;
+  private static final int DELETE_PASSES_MAX = 32;
+
+  private enum Kind {
+    INSERT,
+    ONE_ROW,
+    /** A delete that finds no row while another row of the table refers to it. */
+    GUARDED_DELETE
+  }
+
+  private record Step(String sql, Kind kind) {}
 
   final String name;
   final String quotedName;
@@ -53,7 +61,7 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<Step> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape(0, "", Map.of(), List.of());
+  private TargetShape shape = new TargetShape(0, "", Map.of(), List.of(), false);
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
@@ -62,11 +70,19 @@ final class TargetTable {
 
   private boolean isKnownToShowRows;
 
-  /**
-   * All columns there from which a delete cascades, if those are values that a version can delete
-   * and insert again. Such a pair must be written as an update.
-   */
-  private Optional<List<Integer>> referred = Optional.empty();
+  /** A delete and an insert of the same row must be written as an update. */
+  private Optional<ReferredColumns> referred = Optional.empty();
+
+  /** Guarded deletes that have found no row. They are tried again after the version's updates. */
+  private final List<Step> held = new ArrayList<>();
+
+  private long heldCharacters;
+
+  /** Of this delivery, if a delete {@linkplain TargetShape#cascadesBack cascades back}. */
+  private @Nullable ChangedRows changedRows;
+
+  private long updatesAndDeletes;
+  private boolean deliveryHasDeleted;
 
   /** Of the version that is being applied. */
   private boolean isInParts;
@@ -100,17 +116,10 @@ final class TargetTable {
   String lock(String layout) throws SQLException {
     shape = TargetShape.lock(quotedName, database);
     List<String> names = fields.stream().map(Field::name).toList();
-    referred =
-        Optional.of(
-                shape.cascades().stream()
-                    .flatMap(cascade -> cascade.referred().stream())
-                    .map(names::indexOf)
-                    .distinct()
-                    .toList())
-            .filter(places ->
-                !places.isEmpty()
-                    && !places.contains(-1)
-                    && key.filter(places::containsAll).isEmpty());
+    referred = ReferredColumns.of(shape, names, key);
+    changedRows = shape.cascadesBack() ? ChangedRows.in(database, quotedName) : null;
+    updatesAndDeletes = 0;
+    deliveryHasDeleted = false;
     isInParts = false;
     hasDeleted = false;
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
@@ -124,10 +133,9 @@ final class TargetTable {
     if (!database.hasRows(quotedName) && !Refill.suitsEmptyTable(database, quotedName)) {
       return;
     }
-    if (Refill.givesWayToDelete(database, quotedName)) {
-      database.run("DELETE FROM " + quotedName);
-    } else {
-      refill = new Refill(database, quotedName, columns);
+    boolean hasOwnColumns = shape.columns().size() > columns.size();
+    if (!Refill.emptiesInstead(database, quotedName, hasOwnColumns)) {
+      refill = new Refill(database, quotedName, columns, shape.cascadesBack(), hasOwnColumns);
     }
   }
 
@@ -137,6 +145,10 @@ final class TargetTable {
     if (refill != null) {
       applyRefill(refill, last);
       refill = null;
+    } else if (deliveryHasDeleted
+        && changedRows != null
+        && !changedRows.areAtMost(updatesAndDeletes)) {
+      throw new SQLException("A delete has cascaded back to the table, which is filled again.");
     }
     if (endsWithInsert && !isKnownToShowRows) {
       checkShowsRows();
@@ -162,8 +174,10 @@ final class TargetTable {
     List<Integer> numbers = numbers();
     List<Integer> known =
         all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();
-    List<Integer> identity = identity().filter(known::containsAll).orElse(known);
-    filled.apply(identity.stream().map(columns::get).toList());
+    List<Integer> identity = key.filter(known::containsAll).orElse(known);
+    filled.apply(
+        identity.stream().map(columns::get).toList(),
+        referred.map(by -> by.expression(columns)).orElse("NULL"));
     // A column that the relation has lost must not keep its old values.
     for (Map.Entry<String, TargetShape.Column> column : shape.columns().entrySet()) {
       int number = column.getValue().number();
@@ -214,10 +228,7 @@ final class TargetTable {
         case REPLACE -> update(rows, row, row);
         case DELETE, EXPIRE -> {
           if (!pairs.byDeleted().containsKey(row)) {
-            hasDeleted = true;
-            endsWithInsert = false;
-            String condition = finding(rows, row) + hasNoOwnReferrer();
-            add(new Step("DELETE FROM %s WHERE %s".formatted(destination(), condition), false));
+            delete(rows, row);
           }
         }
         case ERROR, CLEAR ->
@@ -233,6 +244,7 @@ final class TargetTable {
       inserts.add(added);
       return;
     }
+    retryHeldDeletes();
     while (inserts.hasNext()) {
       insert(inserts.next());
     }
@@ -241,17 +253,44 @@ final class TargetTable {
     hasDeleted = false;
   }
 
-  /** The columns by which a refill finds a row again, unless those are all. */
-  private Optional<List<Integer>> identity() {
-    return referred
-        .filter(_ -> shape.cascades().stream().anyMatch(cascade -> !cascade.isNullable()))
-        .filter(places -> key.map(own -> own.containsAll(places)).orElse(true))
-        .or(() -> key);
+  private void delete(Batch rows, int row) throws SQLException {
+    hasDeleted = true;
+    deliveryHasDeleted = true;
+    endsWithInsert = false;
+    String guard = hasNoOwnReferrer();
+    add(
+        new Step(
+            "DELETE FROM %s WHERE %s%s".formatted(destination(), finding(rows, row), guard),
+            guard.isEmpty() ? Kind.ONE_ROW : Kind.GUARDED_DELETE));
+  }
+
+  /** Each pass frees the parents of the rows that it deletes. A refill decides on what is left. */
+  private void retryHeldDeletes() throws SQLException {
+    if (hasDeleted && !hasNoOwnReferrer().isEmpty()) {
+      flush();
+    }
+    for (int pass = 1; !held.isEmpty(); pass++) {
+      List<Step> again = List.copyOf(held).reversed();
+      held.clear();
+      heldCharacters = 0;
+      for (Step step : again) {
+        add(step);
+      }
+      flush();
+      if (held.size() == again.size() || (pass == DELETE_PASSES_MAX && !held.isEmpty())) {
+        throw cannotDelete();
+      }
+    }
+  }
+
+  private static SQLException cannotDelete() {
+    return new SQLException(
+        "A row to delete is missing, or others refer to it, so the table is filled again.");
   }
 
   /**
    * More of a delete's condition. A cascade within the table would change rows that the relation
-   * still has. The delete then finds no row, and a refill decides.
+   * still has.
    */
   private String hasNoOwnReferrer() throws SQLException {
     StringBuilder condition = new StringBuilder();
@@ -282,7 +321,7 @@ final class TargetTable {
     add(
         new Step(
             "UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, old)),
-            false));
+            Kind.ONE_ROW));
   }
 
   private String destination() {
@@ -303,13 +342,8 @@ final class TargetTable {
         statement.addBatch(step.sql());
       }
       int[] counts = statement.executeBatch();
-      if (Arrays.stream(counts).anyMatch(count -> count == 0)) {
-        throw new SQLException(
-            "The table lacks a row that the sink has written, and is filled again.");
-      }
-      if (IntStream.range(0, counts.length)
-          .anyMatch(at -> counts[at] > 1 && !batch.get(at).inserts())) {
-        throw new SQLException("The table has several rows for one key, and is filled again.");
+      for (int at = 0; at < counts.length; at++) {
+        noteResult(batch.get(at), counts[at]);
       }
     } catch (BatchUpdateException failure) {
       // Its own message has the whole statement.
@@ -319,15 +353,28 @@ final class TargetTable {
     batchCharacters = 0;
   }
 
+  private void noteResult(Step step, int rows) throws SQLException {
+    if (rows == 0 && step.kind() == Kind.GUARDED_DELETE) {
+      held.add(step);
+      heldCharacters += step.sql().length();
+      if (heldCharacters > HELD_CHARACTERS_MAX) {
+        throw cannotDelete();
+      }
+    } else if (rows == 0) {
+      throw new SQLException(
+          "The table lacks a row that the sink has written, and is filled again.");
+    } else if (step.kind() != Kind.INSERT) {
+      if (rows > 1) {
+        throw new SQLException("The table has several rows for one key, and is filled again.");
+      }
+      updatesAndDeletes++;
+    }
+  }
+
   private void insert(Batch rows) throws SQLException {
     endsWithInsert |= !rows.isEmpty();
     // Pairs are found only within a part.
-    if (!rows.isEmpty()
-        && hasDeleted
-        && isInParts
-        && refill == null
-        && referred.isPresent()
-        && referred.equals(identity())) {
+    if (!rows.isEmpty() && hasDeleted && isInParts && refill == null && referred.isPresent()) {
       throw new SQLException(
           "A delete could cascade from a row that comes back, so the table is filled again.");
     }
@@ -338,7 +385,7 @@ final class TargetTable {
       int at = row;
       values.add("(" + list(all(), c -> literal(rows, at, c), ", ") + ")");
       if (values.length() > BATCH_CHARACTERS || row == rows.size() - 1) {
-        add(new Step(start + values, true));
+        add(new Step(start + values, Kind.INSERT));
         values = new StringJoiner(", ");
       }
     }

@@ -11,18 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/**
- * Pairs each deleted row with an inserted one that has the same values, and no NULL, in some
- * columns.
- */
+/** Pairs each deleted row with an inserted one that is the same by its {@link ReferredColumns}. */
 record UpdatePairs(Map<Integer, Integer> byDeleted, Set<Integer> successors) {
   static final UpdatePairs NONE = new UpdatePairs(Map.of(), Set.of());
 
-  static UpdatePairs in(Changes changes, List<Integer> columns) {
+  static UpdatePairs in(Changes changes, ReferredColumns referred) {
+    List<Integer> columns = referred.all();
     Map<List<Object>, Deque<Integer>> inserted = new HashMap<>();
     for (int row = 0; row < changes.rows().size(); row++) {
+      int at = row;
       if (changes.ops().get(row) == ChangeOp.INSERT
-          && !cells(changes, row, columns).contains(null)) {
+          && referred.canBeReferredTo(c -> changes.rows().column(c).cell(at) == null)) {
         inserted.computeIfAbsent(cells(changes, row, columns), _ -> new ArrayDeque<>()).add(row);
       }
     }
