@@ -83,6 +83,8 @@ class DroppedColumnsTest {
   @Test
   void noErrorShowsIt() throws SQLException {
     String query = "SELECT 1 / (rate - 10) FROM rates";
+    // The search must reach the row, however slow the machine is.
+    run(db, "SET error_search_timeout = '1min'");
     run(db, "CREATE MATERIALIZED VIEW older AS " + query);
     run(db, DROP);
     run(db, "CREATE MATERIALIZED VIEW newer AS " + query);
