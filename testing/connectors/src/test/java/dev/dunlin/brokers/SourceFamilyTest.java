@@ -235,6 +235,28 @@ class SourceFamilyTest {
   }
 
   @Test
+  void aRowThatMovesInOneTransactionMayBeginAtALowerRevision(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "demoted", 1);
+    rig.sql("DROP SOURCE demoted_a");
+    rig.sql("DROP SOURCE demoted_b");
+    rig.sql("DROP TABLE demoted_a");
+    rig.sql("CREATE TABLE demoted_a (id INT PRIMARY KEY, n INT) WITH (revision = 'n')");
+    shop.createSource("demoted_a", "a", "");
+    shop.createRival("demoted_b");
+    shop.send(shop.event("a", 0, 1, 1, 1, 9), shop.event("b", 0, 1, 1, 2, 9).at(2));
+    shop.send(shop.end(1, 1, 1));
+    rig.awaitRows("TABLE demoted_a ORDER BY id", "1|9", "2|9");
+    for (int move = 2; move <= 5; move++) {
+      int revision = 10 - move;
+      shop.send(
+          shop.event(move % 2 == 0 ? "a" : "b", 0, move, 1, 1, revision + 1).asDelete().at(1),
+          shop.event(move % 2 == 0 ? "b" : "a", 0, move, 1, 1, revision).at(2),
+          shop.end(move, 1, 1));
+      rig.awaitRows("TABLE demoted_a ORDER BY id", "1|" + revision, "2|9");
+    }
+  }
+
+  @Test
   void aRivalsPastReachesBackToWhereItBeganAndNotToItsLastSkip(Rig rig) throws Exception {
     Shop shop = Shop.of(rig, "begun", 1);
     rig.sql("DROP SOURCE begun_a");

@@ -108,6 +108,9 @@ final class FamilyWrites {
     return rendezvous.inTurn(
         shift,
         () -> {
+          // However the turn ends, it may have saved a part of the batch.
+          reader.beginTurn(last);
+          join();
           boolean isSaved = saving.saveThrough(batch.end());
           writes.finish();
           if (isSaved && batch.stall().isEmpty()) {

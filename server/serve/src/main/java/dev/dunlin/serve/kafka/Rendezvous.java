@@ -60,8 +60,22 @@ final class Rendezvous {
     /** Others use it only under the lock. */
     volatile @Nullable Offer offer;
 
+    /** How often it has had {@linkplain #inTurn its turn}. */
+    volatile long turns;
+
+    /** None of those turns has saved a later event than this. */
+    volatile @Nullable TransactionMark tried;
+
     Reader(String cluster) {
       this.cluster = cluster;
+    }
+
+    /** Only the reader itself calls this. */
+    void beginTurn(TransactionMark last) {
+      TransactionMark known = tried;
+      tried = known != null && last.precedes(known) ? known : last;
+      long before = turns;
+      turns = before + 1;
     }
   }
 

@@ -149,6 +149,7 @@ final class RivalHistory {
   /** The rival's reader at the last look. A new one may not know all that was saved. */
   private Rendezvous.@Nullable Reader seenReader;
 
+  private long seenTurns;
   private boolean hasLooked;
 
   RivalHistory(
@@ -188,8 +189,10 @@ final class RivalHistory {
         || reader != seenReader
         || (reader != null && tellsOfMore(reader, moment))
         || (since == null && moment.mayYieldTo(latest))) {
+      long turns = reader == null ? 0 : reader.turns;
       look(moment, isBacklog);
       hasLooked = true;
+      seenTurns = turns;
       seenReader = reader;
     }
     return since != null && moment.mayYieldTo(latest);
@@ -263,9 +266,14 @@ final class RivalHistory {
   }
 
   private boolean tellsOfMore(Rendezvous.Reader reader, Moment moment) {
+    if (!reader.cluster.equals(cluster)) {
+      return false;
+    }
+    if (reader.turns != seenTurns && moment.mayYieldTo(reader.tried)) {
+      return true;
+    }
     TransactionMark told = reader.saved;
     return told != null
-        && reader.cluster.equals(cluster)
         && moment.mayYieldTo(told)
         && (since == null
             || latest == null

@@ -124,7 +124,9 @@ final class SharedKeys {
       Row row = new Row(draft, at);
       Row winner = latest.get(row.key());
       if (winner != null && !winner.isOfSourceOf(row)) {
-        runs.add(rows.slice(from, at));
+        // The winner may have begun anew with a lower revision than the row that is deleted.
+        boolean stays = row.deletes() && draft.rows().beatsTombstones();
+        runs.add(rows.slice(from, stays ? at + 1 : at));
         runs.add(row.asCopyOf(winner));
         from = at + 1;
       }
