@@ -24,11 +24,11 @@ They also found a cascade that came back by a second table, and a refill that ca
 - If a refill of a table that refers to itself is refused, it deletes, updates and inserts in one statement. Foreign keys act only at its end.
 - A refill matches rows as a version does: by the key, and what is left by the referred columns.
 
-A fixer (a model) who read the code also found that a NULL in one referred column let an update cascade from another.
+An independent tester (a model) of the connectors found four more in the third fix, which the fourth also mends. A NULL in one referred column let an update cascade from another.
+A referred column that merely allowed NULL let a refill or a large version cascade. A refill stalled at a reused unique value under a plain foreign key to its own table, and under a deferred one from another.
 
 **Test.** `SinksBeyondKafkaTest`, from `anUpdateOfARowWithNoKeyDoesNotCascade` to `aNullInOneReferredColumnLetsNoUpdateCascadeFromAnother`, and `withNoTemporaryTablesAForeignKeyStallsItOnlyWhileARowRefers`. In `fixed/`, `test_refill_shuffles_rows_with_a_null.py` and `test_new_row_inherits_by_a_second_foreign_key.py`.
-A seeded comparison with PostgreSQL 15, which is not kept, ran 625 versions through 72 sinks. It varied keys, actions, rights, views, partitions and forced refills, and checked the rows, the rows that refer to them, and that each stall was one of those below.
-The fall-back for a version in parts has no test.
+A seeded comparison with PostgreSQL 15, which is not kept, ran 600 versions through 72 sinks. It varied keys, actions, rights, views, partitions and forced refills, and checked the rows, the rows that refer to them, and that each stall was one of those below.
 
 **Cost.** Those refills, and one for each version that shifts a unique value. One more round trip for a version that deletes from a table which refers to itself. The sink's transactions turn `jit` off.
 

@@ -290,6 +290,21 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
+  void aVersionInPartsDoesNotCascadeFromAColumnThatMayBeNull() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT, n INT, note TEXT); INSERT INTO @ SELECT i, 0, repeat(md5(i::text), 8) FROM generate_series(1, 20000) i");
+    pair.there("CREATE TABLE @ (id INT UNIQUE, n INT, note TEXT)");
+    pair.sinkToTable("@", ", key = 'id'");
+    String sums = "SELECT count(*), sum(n) FROM @";
+    awaitSameThere(sums);
+    pair.there(
+        "CREATE TABLE notes (id INT PRIMARY KEY REFERENCES @ (id) ON DELETE CASCADE); INSERT INTO notes SELECT id FROM @ WHERE id % 10 = 0");
+    pair.here("UPDATE @ SET n = 1");
+    awaitSameThere(sums);
+    assertThat(pair.there("SELECT count(*) FROM notes")).containsExactly("2000");
+  }
+
+  @Test
   void aNullInOneReferredColumnLetsNoUpdateCascadeFromAnother() throws Exception {
     pair.here("CREATE TABLE @ (id INT, email TEXT, n INT); INSERT INTO @ VALUES (1, NULL, 0)");
     pair.there(
