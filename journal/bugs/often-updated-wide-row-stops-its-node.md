@@ -16,4 +16,5 @@ With 299 updates, 4 of 4 failed. `5074c773` gave `53200` in 2 of 2.
 **Cost.** Wide rows that do not cancel are sorted again at each fold. That was not measured.
 
 **What is left.** A wide row among many narrow ones is gathered as before, and so by reading are a store with sums and a lookup of many keys.
-In `wide_row_among_narrow_ones_fills_the_heap`, each named write updates 150 narrow rows too, and returns all. The 199th got `53200`, while 299 with no narrow rows passed. So did 599 updates with 600 narrow rows, no name and no `RETURNING`.
+In `wide_row_among_narrow_ones_fills_the_heap`, each named write updates 150 narrow rows too, and returns all. In one of two whole runs the 199th got `53200`, and the heap was back at 34% three seconds later. No heap dump confirmed the cause.
+One run of 299 with no narrow rows passed. So did one of 599 updates with 600 narrow rows, no name and no `RETURNING`.

@@ -23,6 +23,7 @@ def update(cluster, narrow_rows):
             assert answer.is_of_a_fault
 
 
+@pytest.mark.heavy
 @pytest.mark.race
 def test(cluster):
     update(cluster, 150)
