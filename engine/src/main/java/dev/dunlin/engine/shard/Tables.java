@@ -117,7 +117,7 @@ final class Tables {
     for (Relation relation : Lists.concat(catalog.relations(), List.copyOf(HiddenTables.ALL))) {
       if (relation instanceof Relation.Table) {
         Table table = table(relation.id(), catalog);
-        table.written.add(cut);
+        table.written.openAt(cut);
         publishWidth(table);
         deduplicationStore.openAnswersOf(relation.id());
       }

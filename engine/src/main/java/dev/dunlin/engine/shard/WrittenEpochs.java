@@ -15,7 +15,15 @@ final class WrittenEpochs {
   private final NavigableMap<Long, Long> gaps = new TreeMap<>();
 
   private long last;
-  private boolean keepsGap;
+
+  /** A shard may make a table only at its first write, after switches that nothing has noted. */
+  private boolean keepsGap = true;
+
+  /** Any epoch up to a checkpoint's may have had a write. */
+  void openAt(long cut) {
+    keepsGap = false;
+    last = cut;
+  }
 
   void add(long epoch) {
     if (keepsGap) {

@@ -116,6 +116,21 @@ class LargeExpiryTest {
   }
 
   @Test
+  void aTablesFirstWriteAfterTheRebuildLeavesThemExpired() {
+    shop.define("CREATE TABLE barred (id INT PRIMARY KEY)");
+    shop.view("v", "SELECT id, memo FROM events LEFT JOIN barred b USING (id) WHERE b.id IS NULL");
+    Subscription live = subscribe(OptionalLong.empty());
+    long start = shop.console.await(live.next()).version();
+    expire();
+    Map<String, Integer> expected = Map.of("EXPIRE EXPIRY", OLD_ROWS, "DELETE WRITE", 1);
+    assertThat(changesOf(live)).isEqualTo(expected);
+
+    shop.write("INSERT INTO barred VALUES (-9)");
+
+    assertThat(changesOf(subscribe(OptionalLong.of(start)))).isEqualTo(expected);
+  }
+
+  @Test
   void aDeleteThatAViewWithNoTimeHasMissedIsNoExpiry() {
     assertThat(changesWithMissed(() -> shop.write("DELETE FROM events WHERE id = -2")))
         .doesNotContainKey("EXPIRE EXPIRY");
