@@ -6,7 +6,7 @@
 
 **Cause.** A widening counts only if its binder has seen every view over the table. Another always came between the binding and the log.
 
-**Fix.** Once its lost tries have met three different sets of views, it makes an empty hidden table that names its relation (`ViewPauses`). A session that sees one waits before it defines a view over that relation, at any depth, and then binds again.
+**Fix.** Once it has lost a try, and two more [have met new views](waiting-widening-stops-new-views.md), it makes an empty hidden table that names its relation (`ViewPauses`). A session that sees one waits before it defines a view over that relation, at any depth, and then binds again.
 No rule of the log knows of it, so no answer rests on it. Its node drops it when the statement ends, and another node does if that one fails.
 
 The pause's owner may be waiting for a transaction, so those must not wait for it in turn. One that has an uncommitted view over the relation does not wait, and one with any other change waits about four seconds.

@@ -29,14 +29,11 @@ import java.util.stream.Stream;
 final class ViewPauses implements AutoCloseable {
   private static final String MARK = " pauses views over ";
 
-  /** Of the sets of views that lost tries have met. A wait for one backfill meets one. */
-  private static final int SETS_MAX = 2;
-
   /** About four seconds' worth. */
   private static final int WAITS_WHILE_HOLDING_MAX = 20;
 
   private final Session session;
-  private final Map<RelationId, Set<Set<RelationId>>> seenOver = new HashMap<>();
+  private final Map<RelationId, LostTries> lostOver = new HashMap<>();
   private final Map<RelationId, StagedName> own = new HashMap<>();
 
   ViewPauses(Session session) {
@@ -84,11 +81,11 @@ final class ViewPauses implements AutoCloseable {
   }
 
   private void noteLost(RelationId target) {
-    Set<Set<RelationId>> seen = seenOver.computeIfAbsent(target, _ -> new HashSet<>());
-    if (seen.size() <= SETS_MAX) {
-      seen.add(viewsOver(target));
+    LostTries lost = lostOver.computeIfAbsent(target, _ -> new LostTries());
+    if (!lost.isStarved()) {
+      lost.note(viewsOver(target));
     }
-    if (seen.size() > SETS_MAX) {
+    if (lost.isStarved()) {
       pause(target);
     }
   }
