@@ -1,19 +1,21 @@
-# A dump gave everything one owner
+# A dump gives everything one owner
 
 **Found by** the author (a model) of [the dump of grants](dump-leaves-out-functions-and-grants.md).
 
-**How it showed.** Each object had `OWNER TO dunlin`, which is no user. Its real owner only got a grant.
+**How it shows.** Each object has `OWNER TO dunlin`, which is no user. Its real owner only gets a grant.
 
-**Cause.** PostgreSQL's catalog listed one role.
+**Cause.** PostgreSQL's catalog lists one role.
 
-**Fix.** In a dump, `Roles` lists the users, and gives each schema, relation and function its owner. That owner is also each grant's grantor, or `pg_dump` would change the session's user.
-An owner keeps her grant, for dumps with `--no-owner`. Sessions with a search path still see the one role.
+**What failed.** `563ed7a4` named the true owners. An independent tester (a model) found that dumps which had loaded then stopped at `REFRESH MATERIALIZED VIEW`, and that plain views gave `42501` even to a superuser.
+PostgreSQL reads a view's inputs as its owner. She has no right to them there if she reads by `pg_read_all_data`, or has lost `SELECT` since. The fix was undone.
 
-**Test.** `DumpTest.aDumpHasTheOwnersThatItsAuthorMaySee`, which failed before.
+| option, argued and not built | why not |
+|---|---|
+| Grant each owner her views' inputs | It gives back a right that was revoked |
+| Name the true owners of all but views | `dunlin` could then read their inputs only as a superuser |
 
-**Cost.** Loading a dump with owners takes a role `admin`, where it took `dunlin`.
+**Test.** `dump_has_one_owner`, which is expected to fail. `DumpTest.aViewIsDumpedWithTheOwnerOfItsInputs` holds what the attempt broke.
 
 ## What is left
 
-A user who is no administrator is told of no other user but `admin`, as in `dunlin.users` and `dunlin.grants`. Her dump lacks their grants, and their objects keep the owner `dunlin`: `users_dump_lacks_other_users`.
-Naming them would give away what those tables hide, and failing would break dumps that work.
+All of it. A user who is no administrator is also told of no other user, as in `dunlin.grants`, so her dump lacks their grants.

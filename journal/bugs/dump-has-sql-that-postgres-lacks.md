@@ -14,3 +14,6 @@
 
 All of it. A retention or a revision has no form in PostgreSQL, and to leave one out would change what the table does with no sign. Windows and `QUALIFY` could be written as subqueries, which is untried.
 A subquery with no alias is also written as it is, though PostgreSQL takes it only from 16 on.
+
+An independent tester (a model) found two more, for which no fix was tried: `dump_of_a_rare_view_does_not_load`. A name such as `dunlin.s.pay` keeps its database.
+And a [changed view](dump-of-a-changed-view-does-not-load.md) that groups by a key does not get the columns of an unused `WINDOW` added to its `GROUP BY`.

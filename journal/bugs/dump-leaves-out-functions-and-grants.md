@@ -15,4 +15,4 @@ Refusing every dump with a function was rejected, since most can be stated exact
 
 **Cost.** A dump fails at a function that calls another in its `RETURN`, or depends on another zone. Loading one needs its users, or `--no-acl`. Such dumps [no longer fail](schema-dump-fails.md).
 
-**What is left.** Owners [came later](dump-has-one-owner.md). As in `dunlin.grants`, only an administrator sees the grants of others.
+**What is left.** The catalog names one owner for everything, so a real owner only gets a grant. As in `dunlin.grants`, only an administrator sees the grants of others.

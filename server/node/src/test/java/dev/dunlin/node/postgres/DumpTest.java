@@ -165,39 +165,23 @@ class DumpTest {
         .doesNotContain("REVOKE", "AUTHORIZATION");
   }
 
+  /** PostgreSQL reads a view's inputs as its owner, who may have no grant on them there. */
   @Test
-  void aDumpHasTheOwnersThatItsAuthorMaySee() throws Exception {
+  void aViewIsDumpedWithTheOwnerOfItsInputs() throws Exception {
     define(
         """
-        CREATE USER "Dump ann"; CREATE USER dump_bob; CREATE SCHEMA u AUTHORIZATION "Dump ann";
-        GRANT USAGE ON SCHEMA s, u TO PUBLIC; GRANT SELECT ON pay TO PUBLIC; CREATE TABLE t (id SERIAL)\
+        CREATE USER dump_ann; GRANT pg_read_all_data TO dump_ann;
+        GRANT USAGE, CREATE ON SCHEMA s TO dump_ann\
         """);
-    try (Connection ann = CLUSTER.connect(0, "&user=Dump+ann")) {
-      run(ann, "CREATE VIEW u.v AS TABLE s.pay");
-      run(ann, "CREATE MATERIALIZED VIEW u.m AS TABLE s.pay");
-      run(ann, "CREATE INDEX ON u.m (net)");
-      run(ann, "CREATE FUNCTION u.f() RETURNS INT RETURN 1");
+    try (Connection ann = CLUSTER.connect(0, "&user=dump_ann")) {
+      run(ann, "CREATE VIEW s.v AS TABLE s.pay");
+      run(ann, "CREATE MATERIALIZED VIEW s.m AS TABLE s.pay");
     }
-    run(db, "GRANT SELECT ON u.v TO dump_bob");
     ProcessBuilder owned = dump("--schema-only");
     owned.command().remove("--no-owner");
-    assertThat(textOf(owned).lines().filter(line -> line.contains(" OWNER TO ")))
-        .map(line -> line.replaceFirst("ALTER [A-Z ]+", "").replace(" OWNER TO", ""))
-        .filteredOn(line -> !line.equals("public admin;"))
-        .containsExactlyInAnyOrder(
-            "s admin;",
-            "s.pay admin;",
-            "s.t admin;",
-            "s.t_id_seq admin;",
-            "u \"Dump ann\";",
-            "u.v \"Dump ann\";",
-            "u.m \"Dump ann\";",
-            "u.f() \"Dump ann\";");
     assertThat(textOf(owned))
-        .contains("GRANT SELECT ON TABLE u.v TO dump_bob;")
+        .contains("s.pay OWNER TO dunlin;", "s.v OWNER TO dunlin;", "s.m OWNER TO dunlin;")
         .doesNotContain("REVOKE", "AUTHORIZATION");
-    owned.command().add("--username=dump_bob");
-    assertThat(textOf(owned)).contains("u.v OWNER TO dunlin;").doesNotContain("Dump ann");
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** How PostgreSQL's catalog would describe our relations. */
 final class Describing {
 
-  /** The role that stands for an owner who is not named. See {@link Roles}. */
+  /** Relations have no owner, but tools show one. */
   static final String OWNER = "dunlin";
 
   static final int OWNER_OID = 10;

@@ -38,7 +38,7 @@ record DumpedFunctions(PostgresCatalog of) {
           .set("oid", Describing.oid(function.view()))
           .set("proname", of.names().bare(function.view().name()).replaceFirst("\\(\\)$", ""))
           .set("pronamespace", of.names().oidHolding(function.view().name()))
-          .set("proowner", of.roles().ownerOfRelation(function.view().name()).oid())
+          .set("proowner", Describing.OWNER_OID)
           .set("prolang", SQL_LANGUAGE_OID)
           .set("procost", "100")
           .set("prorows", "0")

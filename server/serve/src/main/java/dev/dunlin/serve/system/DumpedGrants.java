@@ -22,11 +22,11 @@ record DumpedGrants(PostgresCatalog of) {
         .grants()
         .forEach((user, privileges) ->
             privileges.forEach(each -> letters.merge(user, letter(each), String::concat)));
-    // The owner gets a grant too, for a dump with --no-owner.
+    // The catalog names one owner for everything, so the real one gets a grant.
     if (rights.owner() != User.ADMIN.id()) {
       letters.put(rights.owner(), relation instanceof Relation.Table ? "rawdD" : "r");
     }
-    return items(letters, of.roles().ownerOfRelation(relation.name()).name(), List.of());
+    return items(letters, List.of());
   }
 
   /** In PostgreSQL, an insert needs a right to the sequence too. */
@@ -40,18 +40,17 @@ record DumpedGrants(PostgresCatalog of) {
             letters.put(user, "U");
           }
         });
-    return items(letters, of.roles().ownerOfRelation(table.name()).name(), List.of());
+    return items(letters, List.of());
   }
 
   @Nullable List<String> onSchema(String name) {
     Map<Long, String> letters = new TreeMap<>();
-    String owner = of.roles().ownerOfSchema(name).name();
     if (name.equals(Schemas.PUBLIC)) {
       access().users().stream()
           .filter(user -> user.has(Power.CREATE_VIEWS) && !user.has(Power.SUPERUSER))
           .forEach(user -> letters.put(user.id(), "C"));
       // pg_dump would revoke these if they were missing.
-      return items(letters, owner, List.of(item(owner, "UC", owner), item("", "U", owner)));
+      return items(letters, List.of(item(Describing.OWNER, "UC"), item("", "U")));
     }
     Schema schema = access().schemas().byName().get(name);
     if (schema != null) {
@@ -61,11 +60,10 @@ record DumpedGrants(PostgresCatalog of) {
         letters.put(schema.owner(), "UC");
       }
     }
-    return items(letters, owner, List.of());
+    return items(letters, List.of());
   }
 
-  private @Nullable List<String> items(
-      Map<Long, String> lettersByUser, String owner, List<String> initial) {
+  private @Nullable List<String> items(Map<Long, String> lettersByUser, List<String> initial) {
     if (of.dump().isEmpty()) {
       return null;
     }
@@ -74,23 +72,20 @@ record DumpedGrants(PostgresCatalog of) {
     lettersByUser.forEach((id, letters) -> {
       if (reader != null && new AccessTables(reader, of.catalog()).isShown(id)) {
         if (id == Access.PUBLIC) {
-          items.add(item("", letters, owner));
+          items.add(item("", letters));
         } else {
-          access().user(id).ifPresent(user -> items.add(item(user.name(), letters, owner)));
+          access()
+              .user(id)
+              .ifPresent(
+                  user -> items.add(item('"' + user.name().replace("\"", "\"\"") + '"', letters)));
         }
       }
     });
     return items.isEmpty() ? null : items;
   }
 
-  /** For any grantor but the owner, pg_dump would change the session's user. */
-  private static String item(String grantee, String letters, String owner) {
-    return quoted(grantee) + "=" + letters + "/" + quoted(owner);
-  }
-
-  /** Only if needed, since pg_dump compares items as texts with those that it expects. */
-  private static String quoted(String user) {
-    return user.matches("\\w*") ? user : '"' + user.replace("\"", "\"\"") + '"';
+  private static String item(String grantee, String letters) {
+    return grantee + "=" + letters + "/" + Describing.OWNER;
   }
 
   private static String letter(Privilege privilege) {

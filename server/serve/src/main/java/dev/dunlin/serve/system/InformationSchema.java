@@ -1,5 +1,7 @@
 package dev.dunlin.serve.system;
 
+import static dev.dunlin.serve.system.Describing.OWNER;
+
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.Timestamps;
@@ -30,7 +32,7 @@ record InformationSchema(PostgresCatalog of, CatalogRows rows) {
                   rows.add()
                       .set("catalog_name", of.login().database())
                       .set("schema_name", schema.name())
-                      .set("schema_owner", of.roles().ownerOfSchema(schema.name()).name()));
+                      .set("schema_owner", OWNER));
       case "role_table_grants", "table_privileges" ->
           of.catalog().relations().forEach(this::grants);
       case "tables" -> of.catalog().relations().forEach(this::table);

@@ -103,8 +103,7 @@ record PgFunctions(PostgresCatalog of) {
               unary(Sort.TEXT.array(), text -> Names.split(CatalogCells.text(text)));
           case "set_config" -> strict(Sort.TEXT, this::setConfig);
           case "pg_get_expr" -> strict(Sort.TEXT, this::expression);
-          case "pg_get_userbyid" ->
-              unary(Sort.TEXT, oid -> of.roles().withOid(CatalogCells.number(oid)).name());
+          case "pg_get_userbyid" -> unary(Sort.TEXT, _ -> Describing.OWNER);
           case "pg_encoding_to_char" -> unary(Sort.TEXT, _ -> "UTF8");
           case "pg_get_viewdef" ->
               unary(

@@ -162,11 +162,8 @@ record PgPrivileges(PostgresCatalog of) {
     };
   }
 
-  /** The role that names no user stands for whoever reads the catalog. */
+  /** The catalog lists one role, which stands for whoever reads it. */
   private User user(Object given) {
-    if (given instanceof Long || given instanceof Reference) {
-      return of.roles().user(CatalogCells.number(given)).orElseGet(this::caller);
-    }
     String name = CatalogCells.text(given);
     if (!(given instanceof String) || name.equals(of.login().user())) {
       return caller();

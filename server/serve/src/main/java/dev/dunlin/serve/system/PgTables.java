@@ -1,6 +1,7 @@
 package dev.dunlin.serve.system;
 
 import static dev.dunlin.serve.system.Describing.CATALOG_SCHEMA_OID;
+import static dev.dunlin.serve.system.Describing.OWNER;
 import static dev.dunlin.serve.system.Describing.OWNER_OID;
 
 import dev.dunlin.core.Field;
@@ -27,7 +28,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
                   rows.add()
                       .set("oid", schema.oid())
                       .set("nspname", schema.name())
-                      .set("nspowner", of.roles().ownerOfSchema(schema.name()).oid())
+                      .set("nspowner", OWNER_OID)
                       .set("nspacl", new DumpedGrants(of).onSchema(schema.name())));
       case "pg_proc" -> new DumpedFunctions(of).fill(rows);
       case "pg_language" -> new DumpedFunctions(of).fillLanguages(rows);
@@ -78,7 +79,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
           rows.add()
               .set("oid", DATABASE_OID)
               .set("datname", of.login().database())
-              .set("datdba", of.roles().ownerOfDatabase().oid())
+              .set("datdba", OWNER_OID)
               .set("encoding", UTF8_ENCODING)
               .set("datlocprovider", "c")
               .set("datcollate", "C")
@@ -94,18 +95,12 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
       case "pg_get_keywords" ->
           Names.RESERVED.forEach(word -> rows.add().set("word", word).set("catcode", "R"));
       case "pg_roles" ->
-          of.roles()
-              .all()
-              .forEach(role ->
-                  rows.add()
-                      .set("oid", role.oid())
-                      .set("rolname", role.name())
-                      .set("rolconnlimit", -1)
-                      .flag("rolcanlogin", "rolinherit"));
-      case "pg_user" ->
-          of.roles()
-              .all()
-              .forEach(role -> rows.add().set("usesysid", role.oid()).set("usename", role.name()));
+          rows.add()
+              .set("oid", OWNER_OID)
+              .set("rolname", OWNER)
+              .set("rolconnlimit", -1)
+              .flag("rolcanlogin", "rolinherit");
+      case "pg_user" -> rows.add().set("usesysid", OWNER_OID).set("usename", OWNER);
       case "pg_settings" ->
           of.session()
               .settings()
@@ -158,7 +153,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
     return rows.add()
         .set("schemaname", of.names().schemaOf(relation))
         .set(kind + "name", of.names().bare(relation.name()))
-        .set(kind + "owner", of.roles().ownerOfRelation(relation.name()).name());
+        .set(kind + "owner", OWNER);
   }
 
   private void classes() {
@@ -173,7 +168,7 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
             case INDEX, FUNCTION ->
                 throw new IllegalStateException(relation.kind() + " is listed apart");
           };
-      addClass(Describing.oid(relation), relation.name(), relation, kind, relation.fields().size())
+      addClass(Describing.oid(relation), relation.name(), kind, relation.fields().size())
           .set(
               "relhasindex",
               Describing.hasPrimaryKey(relation)
@@ -183,36 +178,27 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
           .set("reloptions", options.isEmpty() ? null : options);
     }
     for (Relation table : of.keyed()) {
-      addClass(
-              Describing.indexOid(table),
-              Describing.keyName(table),
-              table,
-              "i",
-              keyNumbers(table).size())
+      addClass(Describing.indexOid(table), Describing.keyName(table), "i", keyNumbers(table).size())
           .set("relam", IndexListing.HASH_METHOD_OID);
     }
     SequenceListing.allOf(of.catalog())
         .forEach(sequence ->
-            addClass(sequence.oid(), sequence.fullName(), sequence.table(), "S", 0)
+            addClass(sequence.oid(), sequence.fullName(), "S", 0)
                 .set("relacl", new DumpedGrants(of).onSequenceOf(sequence.table())));
     for (IndexListing index : indexes) {
       addClass(
-              Describing.oid(index.relation()),
-              index.relation().name(),
-              index.on(),
-              "i",
-              index.fields().size())
+              Describing.oid(index.relation()), index.relation().name(), "i", index.fields().size())
           .set("relam", index.methodOid());
     }
   }
 
-  /** It has the owner of {@code whole}. A count of -1 rows means that it is not known. */
-  private CatalogRows addClass(long oid, String name, Relation whole, String kind, int width) {
+  /** A count of -1 rows means that it is not known. */
+  private CatalogRows addClass(long oid, String name, String kind, int width) {
     return rows.add()
         .set("oid", oid)
         .set("relname", of.names().bare(name))
         .set("relnamespace", of.names().oidHolding(name))
-        .set("relowner", of.roles().ownerOfRelation(whole.name()).oid())
+        .set("relowner", OWNER_OID)
         .set("relkind", kind)
         .set("relnatts", width)
         .set("relpersistence", "p")

@@ -33,7 +33,6 @@ public final class PostgresCatalog implements SystemCatalog {
   private final Supplier<SessionFacts> session;
   private @Nullable Catalog catalog;
   private @Nullable Namespaces names;
-  private @Nullable Boolean isDump;
   private @Nullable Map<Long, Check> checks;
 
   record Check(Relation table, String name, Supplier<String> condition) {
@@ -123,14 +122,9 @@ public final class PostgresCatalog implements SystemCatalog {
 
   /** Present if the search path is empty, which is how pg_dump asks for SQL that stands alone. */
   Optional<PortableSql> dump() {
-    if (isDump == null) {
-      isDump = session().names().searchPath().stream().allMatch(String::isEmpty);
-    }
-    return isDump ? Optional.of(new PortableSql(session().names())) : Optional.empty();
-  }
-
-  Roles roles() {
-    return new Roles(this);
+    return names().path().schemas().stream().allMatch(String::isEmpty)
+        ? Optional.of(new PortableSql(session().names()))
+        : Optional.empty();
   }
 
   Catalog withIndexes() {

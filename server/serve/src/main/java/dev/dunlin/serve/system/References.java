@@ -37,7 +37,8 @@ record References(PostgresCatalog of) {
                       isOid(given)
                           ? given
                           : String.join(".", Names.split(CatalogCells.text(given))));
-          case "regrole" -> given -> among(of.roles().all(), given);
+          case "regrole" ->
+              given -> among(List.of(new Reference(Describing.OWNER_OID, Describing.OWNER)), given);
           default -> null;
         });
   }
