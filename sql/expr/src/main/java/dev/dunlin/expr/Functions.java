@@ -283,7 +283,8 @@ public final class Functions {
     if (Types.isText(base)) {
       value = Casts.implicit(value, Type.TEXT);
     } else if (value.type().kind() != base.kind()
-        && List.of(Type.CHAR, Type.INET, Type.INTERVAL, Type.JSONB).contains(base)) {
+        && (List.of(Type.CHAR, Type.INTERVAL, Type.JSONB).contains(base)
+            || (base.equals(Type.INET) && !OldTypes.apply()))) {
       value = Casts.implicit(value, base);
     } else if (Types.isExact(value.type()) && !Integers.isInteger(base)) {
       value =

@@ -23,8 +23,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -253,6 +255,65 @@ class FailedRepeatsTest {
     assertThat(run(feed, write)).isEqualTo(count);
     assertThat(rows(feed, "SHOW last_version")).isEqualTo(version);
     assertThat(rows(admin, "TABLE t")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN;"})
+  void itReturnsTheTimeAndTheSettingsOfItsFirstTry(String begin) throws SQLException {
+    String insert =
+        """
+        INSERT INTO t VALUES (1, '2030-01-01 00:00+00') RETURNING *, now()::text, current_date,
+          extract(epoch FROM now()), x::timestamptz::text, current_setting('TimeZone'), pg_backend_pid()\
+        """;
+    run(feed, "SET TimeZone = 'Pacific/Kiritimati'");
+    run(feed, begin + name);
+    List<String> first = rows(feed, insert);
+    run(feed, "COMMIT");
+    try (Connection other = CLUSTER.connect(2, "&user=feed")) {
+      run(other, "SET TimeZone = 'Pacific/Pago_Pago'");
+      run(other, begin + name);
+      assertThat(rows(other, insert)).isEqualTo(first);
+      run(other, "COMMIT");
+
+      run(admin, "ALTER TABLE t ADD y TEXT DEFAULT 'z'");
+      run(other, begin + name);
+      assertThat(rows(other, insert))
+          .containsExactly(first.getFirst().replaceFirst(":00\\+00", "$0|z"));
+      run(other, "COMMIT");
+    }
+  }
+
+  @Test
+  void eachStatementOfATransactionReturnsItsOwnValues() throws SQLException {
+    List<List<String>> tries = new ArrayList<>();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      List<String> answers = new ArrayList<>();
+      run(feed, "BEGIN;" + name);
+      // One text several times, and then more texts than have a signature.
+      for (int place = 0; place < 40; place++) {
+        String insert =
+            "INSERT INTO source VALUES (%d) RETURNING id + ?, statement_timestamp()::text"
+                .formatted(Math.max(place, 3));
+        try (PreparedStatement write = feed.prepareStatement(insert)) {
+          write.setInt(1, place);
+          try (ResultSet row = write.executeQuery()) {
+            assertThat(row.next()).isTrue();
+            answers.add(row.getString(1) + " " + row.getString(2));
+          }
+        }
+      }
+      run(feed, "COMMIT");
+      tries.add(answers);
+    }
+    assertThat(tries.getLast()).isEqualTo(tries.getFirst());
+  }
+
+  @Test
+  void aReturningThatIsTooLongToLogGivesNoNewTime() throws SQLException {
+    String insert = "INSERT INTO t VALUES (1) RETURNING now(), '%s'".formatted("a".repeat(5000));
+    run(feed, name);
+    assertThat(rows(feed, insert)).hasSize(1);
+    assertThat(stateOf(feed, name + insert)).isEqualTo("40003");
   }
 
   @Test

@@ -240,7 +240,7 @@ public sealed interface Command {
         // An error may then be an earlier statement's, whose rows a new try would leave out.
         boolean followsHeld = session.runner().holdsInserts();
         if (name.isPresent()) {
-          session.versions().noteFunctions(bound.context().functions());
+          session.versions().noteSources(bound.context().returningSources());
         }
         try {
           session.guardReadsWith(bound.context().readGuard());

@@ -1,18 +1,23 @@
 package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Field;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.rules.CatalogVersion;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.sql.Statement;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -22,21 +27,47 @@ import java.util.stream.IntStream;
  * @param version at which that try was saved
  */
 record FirstReturning(Session session, Relation.Table table, long version) {
-  /** Throws if that cannot be done. A try from before format 8 has logged no {@code digest}. */
+  /**
+   * Throws if that cannot be done. A try from before format 8 has logged no {@code digest}.
+   *
+   * @param mayBeRepeat false if the running try is known to be the first
+   */
   void restore(
-      Optional<ReturnedColumns.Digest> digest, Supplier<Optional<WriteSignature>> signature) {
+      Optional<ReturnedColumns.Digest> digest,
+      Optional<WriteSignature> signature,
+      boolean mayBeRepeat) {
     ReturnedColumns own = session.versions().returned();
+    Optional<Statement.Returning> first =
+        signature
+            .filter(logged -> digest.equals(Optional.of(logged.digest())))
+            .flatMap(logged -> logged.returningOver(table));
+    Optional<Statement.Returning> restored = Optional.empty();
     if (digest.map(own::differFrom).orElseGet(() -> mayHaveChanged(own))) {
-      session
-          .versions()
-          .returnAsAtFirst(
-              signature
-                  .get()
-                  .filter(first -> digest.equals(Optional.of(first.digest())))
-                  .flatMap(first -> first.returningOver(table))
-                  .flatMap(this::asDescribed)
-                  .orElseThrow(ReturnedColumns::changed));
+      restored =
+          Optional.of(first.flatMap(this::asDescribed).orElseThrow(ReturnedColumns::changed));
+    } else if (mayBeRepeat && session.versions().returning().isPresent()) {
+      // The digest leaves out constants, such as the time and the session's zone.
+      restored = first.flatMap(logged -> asDescribed(logged).or(() -> withValuesOf(logged)));
+      if (restored.isEmpty() && own.sources().readsTime()) {
+        throw new SqlException(
+            SqlState.OUTCOME_UNKNOWN,
+            "the write is saved, but its RETURNING reads the time, and that of the first try is not known");
+      }
     }
+    restored.ifPresent(session.versions()::returnAsAtFirst);
+  }
+
+  /** For a star that has come to cover more columns, or renamed ones. */
+  private Optional<Statement.Returning> withValuesOf(Statement.Returning first) {
+    Statement.Returning own = session.versions().returning().orElseThrow();
+    List<Expr> values = WriteSignature.computedIn(first);
+    if (!Ops.types(values).equals(Ops.types(WriteSignature.computedIn(own)))) {
+      return Optional.empty();
+    }
+    Iterator<Expr> next = values.iterator();
+    List<Expr> columns = new ArrayList<>(own.columns());
+    columns.replaceAll(column -> column instanceof Expr.Input ? column : next.next());
+    return Optional.of(new Statement.Returning(own.fields(), List.copyOf(columns)));
   }
 
   /** The client may have been told of today's columns already. */
@@ -86,8 +117,34 @@ record FirstReturning(Session session, Relation.Table table, long version) {
             || mayBeFromBackup()
             || catalog.numbering().versionOf(dated.tableDates().lastAltered()) >= version;
     List<ColumnHistory.Former> names = ColumnHistory.formerNames(table, catalog);
-    return own.functions().newestVersion() > version
+    return own.sources().functions().stream().anyMatch(called -> mayBeAnother(called, catalog))
+        || (mayBeAltered
+            && own.sources().hasStar()
+            && table.fields().stream().anyMatch(Field::isDropped))
         || (mayBeAltered && own.places().anyMatch(place -> mayHaveTakenItsName(place, names)));
+  }
+
+  private boolean mayBeAnother(ReturnedColumns.Called called, Catalog catalog) {
+    return called.version() > version
+        && !(mayBeFromBackup() && hasAlwaysHadItsName(called.function(), catalog));
+  }
+
+  /**
+   * A restore dates all functions anew, but keeps their numbers. Those rise, and a replaced or
+   * dropped function leaves a gap among them.
+   */
+  private boolean hasAlwaysHadItsName(Relation function, Catalog catalog) {
+    String name = SqlFunction.of(function).orElseThrow().bareName();
+    boolean hasNamesake =
+        catalog.relations().stream()
+            .flatMap(each -> SqlFunction.of(each).stream())
+            .anyMatch(
+                other -> other.bareName().equals(name) && !other.view().id().equals(function.id()));
+    return !hasNamesake
+        && catalog.find(function.id()).isPresent()
+        && (function.id().number() < table.id().number()
+            || IntStream.range(1, function.id().number())
+                .allMatch(number -> catalog.find(new RelationId(number)).isPresent()));
   }
 
   /** A backup of format 7 has no former names, so a dropped column may have had any. */

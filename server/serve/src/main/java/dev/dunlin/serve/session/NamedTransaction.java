@@ -214,7 +214,8 @@ final class NamedTransaction implements AutoCloseable {
             returned,
             returned.isEmpty()
                 ? Optional.empty()
-                : Optional.of(session.versions().returned().digest()));
+                : Optional.of(session.versions().returned().digest()),
+            Optional.empty());
     note(done, text, table);
     return done;
   }
@@ -222,7 +223,12 @@ final class NamedTransaction implements AutoCloseable {
   private void note(Transcript.Entry entry, Bytes text, Relation.Table table) {
     int before = transcript.bytes();
     transcript.add(session.versions().text(), session.versions()::signature);
-    transcript.add(entry, text, table.id());
+    transcript.add(
+        entry instanceof Transcript.Done done
+            ? transcript.signed(done, session.versions().text(), session.versions()::signature)
+            : entry,
+        text,
+        table.id());
     share.growAnyway(2L * (transcript.bytes() - before) + 128);
     checkKept(session, transcript.bytes());
   }
@@ -273,7 +279,8 @@ final class NamedTransaction implements AutoCloseable {
   private void restoreReturning(First earlier, Transcript.Done done, Relation.Table table) {
     try {
       new FirstReturning(session, table, earlier.version())
-          .restore(done.columns(), () -> earlier.answers().signatureOf(session.versions().text()));
+          .restore(
+              done.columns(), earlier.answers().signatureOf(done, session.versions().text()), true);
     } catch (SqlException changed) {
       session.deferred().otherFailures().noteDoubt();
       throw changed;

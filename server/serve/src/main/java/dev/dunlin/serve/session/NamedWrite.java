@@ -291,7 +291,10 @@ final class NamedWrite {
     if (!(mayBeRebound
         && new OtherBindings(session, id)
             .hasOwnSaved(saved.version(), isFencedOff && !returning.mayBeFromBackup()))) {
-      returning.restore(digest, () -> first.signature().map(WriteSignature::decode));
+      returning.restore(
+          digest,
+          first.signature().map(WriteSignature::decode),
+          session.versions().registration() != Versions.Registration.FIRST);
     }
     return saved;
   }

@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,13 +18,20 @@ import java.util.stream.IntStream;
  *
  * @param width how many columns the table has
  */
-record ReturnedColumns(int width, List<Expr> outputs, Functions functions) {
-  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), Functions.NONE);
+record ReturnedColumns(int width, List<Expr> outputs, Sources sources) {
+  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), Sources.NONE);
 
-  /** The users' functions that it calls: a hash of their texts, and when the last was defined. */
-  record Functions(long hash, long newestVersion) {
-    static final Functions NONE = new Functions(0, 0);
+  /**
+   * What its text rests on, which its expressions no longer show.
+   *
+   * @param functionsHash of the texts of the users' functions that it calls
+   */
+  record Sources(long functionsHash, List<Called> functions, boolean hasStar, boolean readsTime) {
+    static final Sources NONE = new Sources(0, List.of(), false, false);
   }
+
+  /** A user's function, and the version at which it was defined or restored. */
+  record Called(Relation function, long version) {}
 
   /** What a first try logs of them. */
   record Digest(int width, long hash) {
@@ -36,11 +44,11 @@ record ReturnedColumns(int width, List<Expr> outputs, Functions functions) {
     }
   }
 
-  static ReturnedColumns of(Statement.Write write, Functions functions) {
+  static ReturnedColumns of(Statement.Write write, Sources sources) {
     return write
         .returning()
         .map(returning ->
-            new ReturnedColumns(write.table().fields().size(), returning.columns(), functions))
+            new ReturnedColumns(write.table().fields().size(), returning.columns(), sources))
         .orElse(NONE);
   }
 
@@ -68,7 +76,7 @@ record ReturnedColumns(int width, List<Expr> outputs, Functions functions) {
         .filter(place -> place < end)
         .mapToLong(place -> place + 1L)
         .reduce(
-            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functions.hash(),
+            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : sources.functionsHash(),
             Hashing::combine);
   }
 

@@ -70,6 +70,8 @@ final class SessionContext implements BindContext, Catalog {
 
   private @Nullable Long token;
   private int namedBeforeReturning;
+  private boolean returningHasStar;
+  private boolean returningReadsTime;
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
     this.session = session;
@@ -302,8 +304,10 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
-  public void beginReturning() {
+  public void beginReturning(boolean hasStar) {
     namedBeforeReturning = named.size();
+    returningHasStar = hasStar;
+    returningReadsTime = false;
   }
 
   @Override
@@ -396,22 +400,26 @@ final class SessionContext implements BindContext, Catalog {
     return newest;
   }
 
-  /** Those that its RETURNING calls. */
-  ReturnedColumns.Functions functions() {
+  ReturnedColumns.Sources returningSources() {
     List<Relation> called =
         named.stream()
             .skip(namedBeforeReturning)
             .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
             .toList();
-    return new ReturnedColumns.Functions(
+    return new ReturnedColumns.Sources(
         called.stream()
             .map(function -> ((Relation.PlainView) function).sql())
             .distinct()
             .flatMapToLong(text -> text.chars().asLongStream())
             .reduce(0, Hashing::combine),
         called.stream()
-            .mapToLong(each -> numbering().versionOf(queryVersions(each).live().firstVersion()))
-            .reduce(0, Math::max));
+            .distinct()
+            .map(each ->
+                new ReturnedColumns.Called(
+                    each, numbering().versionOf(queryVersions(each).live().firstVersion())))
+            .toList(),
+        returningHasStar,
+        returningReadsTime);
   }
 
   /** Blocks. */
@@ -462,6 +470,7 @@ final class SessionContext implements BindContext, Catalog {
     if (name.equals("set_config") && arguments.size() == 3) {
       return Optional.of(keptSetting(arguments));
     }
+    returningReadsTime |= arguments.isEmpty() && ofTheMoment(name, Instant.EPOCH) != null;
     return arguments.isEmpty() ? Optional.ofNullable(constant(name)) : Optional.empty();
   }
 

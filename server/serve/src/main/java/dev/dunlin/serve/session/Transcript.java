@@ -12,14 +12,14 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.ReceiptParts;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each write of a named transaction gave, in order. It is saved with the commit, so that a
@@ -31,9 +31,19 @@ final class Transcript {
     Bytes statement();
   }
 
-  /** {@code columns} is absent if no row is returned, and before format 8. */
+  /**
+   * The answer of a write that has succeeded.
+   *
+   * @param columns absent if no row is returned, and before format 8
+   * @param signature present if that of its text does not hold for it. It has no bytes if there was
+   *     no room for it
+   */
   record Done(
-      Bytes statement, long rowCount, Batch returned, Optional<ReturnedColumns.Digest> columns)
+      Bytes statement,
+      long rowCount,
+      Batch returned,
+      Optional<ReturnedColumns.Digest> columns,
+      Optional<Bytes> signature)
       implements Entry {
     Bytes fingerprint() {
       return new Fingerprint()
@@ -51,6 +61,9 @@ final class Transcript {
 
   private static final int SIGNATURES_MAX = 32;
 
+  /** For the signatures of single entries together. */
+  private static final int ENTRY_SIGNATURE_BYTES_MAX = 256 << 10;
+
   /** The key of a note that some text with parameters has no signature. */
   private static final Bytes LACKS_TYPES = new Fingerprint().add("lacks types").finish();
 
@@ -63,14 +76,15 @@ final class Transcript {
   /** Stands before the count of an entry whose rows are in their table's part. */
   private static final long ROWS_APART = -1;
 
-  /** The hashes of the texts whose signatures it has. */
-  private final Set<Integer> signed = new HashSet<>();
+  /** The signatures that it has of texts, by the hashes of those. */
+  private final Map<Integer, Bytes> signed = new HashMap<>();
 
   /** It is kept encoded, which takes a small part of the memory. */
   private final WireWriter entries = new WireWriter();
 
   private final Map<RelationId, WireWriter> rowsByTable = new TreeMap<>();
   private int rowBytes;
+  private int entrySignatureBytes;
   private boolean lacksTypes;
 
   /** {@code text} is the statement's fingerprint without its table. */
@@ -103,6 +117,7 @@ final class Transcript {
     WireWriter columns = new WireWriter(16);
     if (entry instanceof Done done) {
       done.columns().ifPresent(digest -> digest.write(columns));
+      done.signature().ifPresent(own -> columns.writeBytes(own.array()));
     }
     byte[] key = Arrays.copyOf(entry.statement().array(), TEXT_END + columns.size());
     System.arraycopy(columns.toBytes(), 0, key, TEXT_END, columns.size());
@@ -115,13 +130,13 @@ final class Transcript {
     if (entries.size() == 0) {
       addNote(KEEPS_TYPES, new Bytes(new byte[0]));
     }
-    if (signed.contains(text.sqlHash())) {
+    if (signed.containsKey(text.sqlHash())) {
       return;
     }
     WriteSignature bound = signature.get();
     Optional<Bytes> encoded = signed.size() < SIGNATURES_MAX ? bound.encode() : Optional.empty();
     if (encoded.isPresent()) {
-      signed.add(text.sqlHash());
+      signed.put(text.sqlHash(), encoded.get());
       addNote(signatureKey(text), encoded.get());
     } else if (!lacksTypes && !bound.parameters().isEmpty()) {
       lacksTypes = true;
@@ -129,9 +144,34 @@ final class Transcript {
     }
   }
 
+  /**
+   * The answer with its own signature, if it needs one. A RETURNING holds parameters, the time and
+   * settings as constants, so two statements with one text may differ in it.
+   */
+  Done signed(Done done, FirstBinding.Text text, Supplier<WriteSignature> signature) {
+    if (done.columns().isEmpty()) {
+      return done;
+    }
+    WriteSignature bound = signature.get();
+    Optional<Bytes> encoded = bound.encode();
+    Bytes ofText = signed.get(text.sqlHash());
+    if (ofText == null
+        ? bound.returning().map(WriteSignature::computedIn).orElse(List.of()).isEmpty()
+        : encoded.equals(Optional.of(ofText))) {
+      return done;
+    }
+    Bytes own =
+        encoded
+            .filter(_ -> entrySignatureBytes < ENTRY_SIGNATURE_BYTES_MAX)
+            .orElse(new Bytes(new byte[0]));
+    entrySignatureBytes += own.array().length;
+    return new Done(
+        done.statement(), done.rowCount(), done.returned(), done.columns(), Optional.of(own));
+  }
+
   private void addNote(Bytes key, Bytes content) {
     Batch cell = new BatchBuilder(List.of(Type.BYTEA), 1).add(1, content).build();
-    add(new Done(key, 0, cell, Optional.empty()), key);
+    add(new Done(key, 0, cell, Optional.empty(), Optional.empty()), key);
   }
 
   private static Bytes signatureKey(FirstBinding.Text text) {
@@ -153,6 +193,7 @@ final class Transcript {
     private final WireReader all;
     private final Map<RelationId, Bytes> rowsByTable;
     private WireReader unread;
+    private @Nullable Map<Bytes, Batch> notes;
 
     Reader(Bytes encoded, Map<RelationId, Bytes> rowsByTable) {
       this.rowsByTable = rowsByTable;
@@ -171,10 +212,28 @@ final class Transcript {
     }
 
     Optional<WriteSignature> signatureOf(FirstBinding.Text text) {
-      Bytes wanted = signatureKey(text);
-      return find(all.fork(), key -> statementOf(key).equals(wanted))
-          .map(entry -> (Bytes) ((Done) entry).returned().column(0).cell(0))
+      return Optional.ofNullable(notes().get(signatureKey(text)))
+          .map(note -> (Bytes) note.column(0).cell(0))
           .map(WriteSignature::decode);
+    }
+
+    Optional<WriteSignature> signatureOf(Done done, FirstBinding.Text text) {
+      return done.signature().isEmpty()
+          ? signatureOf(text)
+          : done.signature().filter(own -> own.array().length > 0).map(WriteSignature::decode);
+    }
+
+    /** They are read once, since each statement of a long transaction may ask for one. */
+    private Map<Bytes, Batch> notes() {
+      if (notes == null) {
+        notes = new HashMap<>();
+        for (WireReader in = all.fork(); in.remaining() > 0; ) {
+          if (find(in, _ -> true).orElseThrow() instanceof Done done && done.rowCount() == 0) {
+            notes.put(done.statement(), done.returned());
+          }
+        }
+      }
+      return notes;
     }
 
     boolean lacksTypes() {
@@ -213,7 +272,7 @@ final class Transcript {
     private Entry readDone(byte[] key, WireReader in) {
       long first = in.readLong();
       if (first != ROWS_APART) {
-        return new Done(statementOf(key), first, BatchCodec.read(in), columnsOf(key));
+        return done(key, first, BatchCodec.read(in));
       }
       long rowCount = in.readLong();
       Bytes part = rowsByTable.get(new RelationId(in.readInt()));
@@ -227,15 +286,18 @@ final class Transcript {
                 "the transaction has been saved, but the rows that it returned were dropped with their table"));
       }
       Batch returned = BatchCodec.read(new WireReader(Arrays.copyOfRange(part.array(), from, to)));
-      return new Done(statementOf(key), rowCount, returned, columnsOf(key));
+      return done(key, rowCount, returned);
     }
 
-    private static Optional<ReturnedColumns.Digest> columnsOf(byte[] key) {
-      return key.length > TEXT_END
-          ? Optional.of(
-              ReturnedColumns.Digest.read(
-                  new WireReader(Arrays.copyOfRange(key, TEXT_END, key.length))))
-          : Optional.empty();
+    private static Done done(byte[] key, long rowCount, Batch returned) {
+      WireReader in =
+          new WireReader(Arrays.copyOfRange(key, Math.min(TEXT_END, key.length), key.length));
+      return new Done(
+          statementOf(key),
+          rowCount,
+          returned,
+          in.remaining() == 0 ? Optional.empty() : Optional.of(ReturnedColumns.Digest.read(in)),
+          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())));
     }
 
     private static Bytes statementOf(byte[] key) {

@@ -20,7 +20,7 @@ import java.util.Optional;
  *
  * @param write absent for a definition. Only its verb, its table and its RETURNING are real
  * @param signature that of the earlier try, if it has logged one
- * @param functions those that the RETURNING calls, if that had to be bound
+ * @param sources those of the RETURNING, if that had to be bound
  */
 record UnboundRepeat(
     Session session,
@@ -28,7 +28,7 @@ record UnboundRepeat(
     SqlException error,
     Optional<Statement.Write> write,
     Optional<WriteSignature> signature,
-    ReturnedColumns.Functions functions) {
+    ReturnedColumns.Sources sources) {
   /** Throws the error itself, unless the statement could be a repeat. */
   static UnboundRepeat inPlaceOf(
       SqlException error, Session session, ParsedStatement parsed, List<Expr.Literal> values) {
@@ -46,12 +46,7 @@ record UnboundRepeat(
     }
     if (parsed.defines()) {
       return new UnboundRepeat(
-          session,
-          parsed,
-          error,
-          Optional.empty(),
-          Optional.empty(),
-          ReturnedColumns.Functions.NONE);
+          session, parsed, error, Optional.empty(), Optional.empty(), ReturnedColumns.Sources.NONE);
     }
     Optional<WriteSignature> first = use.signatureOf(parsed.text());
     SessionContext context = new SessionContext(session, values);
@@ -65,7 +60,7 @@ record UnboundRepeat(
                       context,
                       table -> first.flatMap(known -> known.returningOver(table))));
       return new UnboundRepeat(
-          session, parsed, error, Optional.of(target), first, context.functions());
+          session, parsed, error, Optional.of(target), first, context.returningSources());
     } catch (SqlException other) {
       throw other.state().equals(SqlState.UNDEFINED_TABLE)
               && !use.mayBeHiddenBy(other, session, parsed.text())
@@ -107,7 +102,7 @@ record UnboundRepeat(
         _ -> {
           session.show(parsed.text());
           session.versions().describeRequest(parsed.text(), values);
-          session.versions().noteFunctions(functions);
+          session.versions().noteSources(sources);
           try {
             return answer();
           } catch (SqlException other) {

@@ -31,7 +31,7 @@ final class Versions {
   private Fingerprint request = new Fingerprint();
   private FirstBinding.Text text = FirstBinding.Text.NONE;
   private List<Type> parameterTypes = List.of();
-  private ReturnedColumns.Functions functions = ReturnedColumns.Functions.NONE;
+  private ReturnedColumns.Sources sources = ReturnedColumns.Sources.NONE;
   private Optional<Statement.Returning> returning = Optional.empty();
   private boolean isWriteStatement;
   private ReturnedColumns returned = ReturnedColumns.NONE;
@@ -106,7 +106,7 @@ final class Versions {
     registration = Registration.NONE;
     returned = ReturnedColumns.NONE;
     returning = Optional.empty();
-    functions = ReturnedColumns.Functions.NONE;
+    sources = ReturnedColumns.Sources.NONE;
     isWriteStatement = false;
     if (nextWriteId.isPresent()) {
       parameterTypes = parameters.stream().map(Expr::type).toList();
@@ -121,12 +121,12 @@ final class Versions {
     return text;
   }
 
-  void noteFunctions(ReturnedColumns.Functions called) {
-    functions = called;
+  void noteSources(ReturnedColumns.Sources bound) {
+    sources = bound;
   }
 
   void noteReturned(Statement.Write write) {
-    returned = ReturnedColumns.of(write, functions);
+    returned = ReturnedColumns.of(write, sources);
     returning = write.returning();
     isWriteStatement = true;
   }

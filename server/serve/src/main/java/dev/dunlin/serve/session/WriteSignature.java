@@ -40,6 +40,11 @@ record WriteSignature(
     return leaf instanceof Expr.Input input && input.index() == digest.width();
   }
 
+  /** The returned values that are more than a stored column, and so may hold a try's constants. */
+  static List<Expr> computedIn(Statement.Returning returning) {
+    return returning.columns().stream().filter(column -> !(column instanceof Expr.Input)).toList();
+  }
+
   /** Empty if it says nothing, or is too large. */
   Optional<Bytes> encode() {
     if (parameters.isEmpty() && returning.isEmpty()) {

@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.meter.Meter;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.OldTypes;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rel;
@@ -269,7 +270,7 @@ public final class PlainViews {
   public DerivedTable bindAgain(Relation.View view) {
     isRebinding = true;
     return SessionZone.within(
-        view.text().zone(), () -> bindAgain(view.name(), view.sql(), view.text().inputs()));
+        view.text().zone(), () -> bindStored(view, view.sql(), view.text().inputs()));
   }
 
   public DerivedTable bindAgain(Relation.PlainView view) {
@@ -286,7 +287,19 @@ public final class PlainViews {
     return SessionZone.within(
         view.keepsZone() ? view.zone() : SessionZone.current(),
         view.zone(),
-        () -> bindAgain(view.name(), view.sql(), view.inputs()));
+        () -> bindStored(view, view.sql(), view.inputs()));
+  }
+
+  /** A view keeps the types with which an earlier release has made it. */
+  private DerivedTable bindStored(
+      Relation view, String sql, List<Relation.PlainView.Input> visible) {
+    Supplier<DerivedTable> bind = () -> bindAgain(view.name(), sql, visible);
+    DerivedTable rows = OldTypes.within(false, bind);
+    if (fits(rows, view) || view.types().stream().noneMatch(OldTypes::mayHaveGiven)) {
+      return rows;
+    }
+    DerivedTable old = OldTypes.within(true, bind);
+    return fits(old, view) ? old : rows;
   }
 
   private DerivedTable bindAgain(String name, String sql, List<Relation.PlainView.Input> visible) {
