@@ -240,20 +240,30 @@ class SourceFamilyTest {
     rig.sql("DROP SOURCE demoted_a");
     rig.sql("DROP SOURCE demoted_b");
     rig.sql("DROP TABLE demoted_a");
-    rig.sql("CREATE TABLE demoted_a (id INT PRIMARY KEY, n INT) WITH (revision = 'n')");
+    rig.sql("CREATE TABLE demoted_a (id INT PRIMARY KEY, n INT, w TEXT) WITH (revision = 'n')");
     shop.createSource("demoted_a", "a", "");
     shop.createRival("demoted_b");
     shop.send(shop.event("a", 0, 1, 1, 1, 9), shop.event("b", 0, 1, 1, 2, 9).at(2));
     shop.send(shop.end(1, 1, 1));
-    rig.awaitRows("TABLE demoted_a ORDER BY id", "1|9", "2|9");
+    String rows = "SELECT id, n FROM demoted_a ORDER BY id";
+    rig.awaitRows(rows, "1|9", "2|9");
     for (int move = 2; move <= 5; move++) {
       int revision = 10 - move;
       shop.send(
           shop.event(move % 2 == 0 ? "a" : "b", 0, move, 1, 1, revision + 1).asDelete().at(1),
           shop.event(move % 2 == 0 ? "b" : "a", 0, move, 1, 1, revision).at(2),
           shop.end(move, 1, 1));
-      rig.awaitRows("TABLE demoted_a ORDER BY id", "1|" + revision, "2|9");
+      rig.awaitRows(rows, "1|" + revision, "2|9");
     }
+    // A value that an update leaves out is the new row's.
+    shop.send(
+        shop.event("a", 0, 6, 1, 1, 5).asDelete().at(1),
+        shop.event("b", 0, 6, 1, 1, 1).with("'n':1", "'n':1,'w':'new'").at(2),
+        shop.event("b", 0, 6, 2, 1, 2)
+            .with("'n':2", "'n':2,'w':'__debezium_unavailable_value'")
+            .at(3),
+        shop.end(6, 1, 2));
+    rig.awaitRows("SELECT n, w FROM demoted_a WHERE id = 1", "2|new");
   }
 
   @Test

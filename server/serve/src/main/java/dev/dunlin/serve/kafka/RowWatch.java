@@ -54,6 +54,11 @@ final class RowWatch {
   Map<Option, String> review(UpstreamTable table, Relation.Table local, String slot) {
     if (running == null) {
       startIfDue(table, local, slot);
+    } else if (!mustBeEqual(local)) {
+      // The table may have got another source meanwhile, whose rows would seem left over.
+      running.cancel(true);
+      running = null;
+      isDenied = false;
     } else if (running.state() == Future.State.SUCCESS) {
       return running
           .resultNow()

@@ -56,10 +56,16 @@ final class StoredRows {
   /** The keys that an event of the wave has deleted, with no row of its own to be rejected. */
   private final Set<List<@Nullable Object>> emptied = new HashSet<>();
 
+  /** In a joint commit, a key's last row if that lost. Another source may delete the stored one. */
+  private final Map<List<@Nullable Object>, @Nullable Object[]> outranked = new HashMap<>();
+
+  private final boolean isJoint;
+
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
 
-  StoredRows(Relation.Table table, FormerDefaults formerDefaults) {
+  StoredRows(Relation.Table table, FormerDefaults formerDefaults, boolean isJoint) {
+    this.isJoint = isJoint;
     this.formerDefaults = formerDefaults;
     this.table = table;
   }
@@ -136,6 +142,8 @@ final class StoredRows {
       if (!loses(stored)) {
         checkOmissions(stored, effect.needs().omitted());
         change(stored, stored);
+      } else if (isJoint) {
+        outranked.put(keyOf(table, stored), stored);
       }
     }
     if (deleted != null && !loses(deleted)) {
@@ -149,6 +157,7 @@ final class StoredRows {
 
   private void change(@Nullable Object[] key, @Nullable Object @Nullable [] row) {
     rows.put(keyOf(table, key), row);
+    outranked.remove(keyOf(table, key));
   }
 
   /** It holds for the row that was read, so that a wave which is made again gets through. */
@@ -202,7 +211,7 @@ final class StoredRows {
     if (unsent.isEmpty()) {
       return;
     }
-    @Nullable Object[] old = row(row);
+    @Nullable Object[] old = outranked.getOrDefault(keyOf(table, row), row(row));
     if (old == null) {
       throw new SqlException(SqlState.INVALID_TEXT, NONE_STORED)
           .withDetail("Give its table REPLICA IDENTITY FULL.")
