@@ -6,7 +6,7 @@
 
 **Cause.** The key went through the rule for a value that is stored.
 
-**Fix.** Such a key gets `22001`, as in `5074c773`.
+**Fix.** Such a key gets `22001`, as in `5074c773`. By now the client [cuts no `VARCHAR`](old-writer-cuts-a-widened-key.md).
 
 **Test.** `fixed/test_java_delete_cuts_its_key.py`.
 

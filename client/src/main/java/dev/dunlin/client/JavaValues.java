@@ -94,14 +94,13 @@ public final class JavaValues {
       case SMALLINT, INTEGER, BIGINT -> whole(value);
       case NUMERIC -> decimal(type, value);
       case REAL, DOUBLE -> value instanceof Number number ? floatBits(type, number) : null;
-      case CHAR, VARCHAR ->
-          value instanceof CharSequence text ? fitted(type, text.toString()) : null;
+      case CHAR -> value instanceof CharSequence text ? fitted(type, text.toString()) : null;
       case BYTEA -> value instanceof byte[] bytes ? ByteaCells.of(bytes) : null;
       case TIME ->
           value instanceof LocalTime time
               ? micros(Instant.EPOCH.plusNanos(time.toNanoOfDay()))
               : null;
-      case TEXT, JSON, JSONB, ARRAY, INET, CIDR ->
+      case TEXT, VARCHAR, JSON, JSONB, ARRAY, INET, CIDR ->
           value instanceof CharSequence text ? text.toString() : null;
       case UUID -> value instanceof UUID ? value : null;
       case DATE -> value instanceof LocalDate date ? Long.valueOf(date.toEpochDay()) : null;
@@ -128,7 +127,10 @@ public final class JavaValues {
     };
   }
 
-  /** As in SQL, spaces past a column's length are cut. */
+  /**
+   * As in SQL, spaces past a CHAR's length are cut. A VARCHAR's are not: they count, and the column
+   * may have been widened since the client learnt its length.
+   */
   private static String fitted(Type type, String text) {
     if (type.precision() == Type.ANY) {
       return text;

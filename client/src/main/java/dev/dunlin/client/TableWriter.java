@@ -5,7 +5,6 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,14 +90,6 @@ public final class TableWriter {
     @Nullable Object[] cells = new Object[table.fields().size()];
     for (int k = 0; k < keyValues.length; k++) {
       cells[key.get(k)] = cell(key.get(k), keyValues[k]);
-      Field field = table.fields().get(key.get(k));
-      // Without the spaces that a write cuts, it would be another row's key.
-      if (field.type().kind() == Type.Kind.VARCHAR
-          && !String.valueOf(keyValues[k]).equals(cells[key.get(k)])) {
-        throw new SqlException(
-            SqlState.STRING_TOO_LONG,
-            "the key is too long for column \"%s\"".formatted(field.name()));
-      }
     }
     return cells;
   }

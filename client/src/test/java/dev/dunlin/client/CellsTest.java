@@ -55,11 +55,18 @@ class CellsTest {
   }
 
   @Test
-  void onlySpacesPastAColumnsLengthAreCut() {
-    for (Type type : List.of(Type.varchar(3), new Type(Type.Kind.CHAR, 3, Type.ANY))) {
-      assertThat(JavaValues.toCell(field(type), "😀     ")).isEqualTo("😀  ");
-      assertRefused("22001", () -> JavaValues.toCell(field(type), "a  b "));
-    }
+  void onlySpacesPastACharsLengthAreCut() {
+    Field fixed = field(new Type(Type.Kind.CHAR, 3, Type.ANY));
+    assertThat(JavaValues.toCell(fixed, "😀     ")).isEqualTo("😀  ");
+    assertRefused("22001", () -> JavaValues.toCell(fixed, "a  b "));
+  }
+
+  @Test
+  void aVarcharIsNeverCutSinceItMayHaveBeenWidened() {
+    Field varying = field(Type.varchar(3));
+    assertThat(JavaValues.toCell(varying, "😀  ")).isEqualTo("😀  ");
+    assertRefused("22001", () -> JavaValues.toCell(varying, "abc  "));
+    assertRefused("22001", () -> JavaValues.toCell(varying, "a  b "));
   }
 
   @Test
