@@ -10,6 +10,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.TextFormat;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -31,6 +32,27 @@ public final class KeySamples {
 
   /** A route that has many samples gets more in only one of so many epochs. */
   private static final int EPOCHS_PER_SAMPLED = 4;
+
+  /** No budget counts the samples, so they keep only so many characters or digits of a cell. */
+  private static final int CELL_LENGTH_MAX = 200;
+
+  /** What is shown for a long cell. Its hash tells it from others with the same start. */
+  private record Excerpt(String text) {
+    static @Nullable Object orCell(@Nullable Object cell) {
+      return switch (cell) {
+        case String text when text.length() > CELL_LENGTH_MAX ->
+            of(text.substring(0, text.offsetByCodePoints(0, CELL_LENGTH_MAX / 2)), text);
+        // Working out a huge number's digits would be slow.
+        case BigDecimal number when number.unscaledValue().bitLength() > 4 * CELL_LENGTH_MAX ->
+            of("", number);
+        case null, default -> cell;
+      };
+    }
+
+    private static Excerpt of(String start, Object cell) {
+      return new Excerpt(start + "...#" + Integer.toHexString(cell.hashCode()));
+    }
+  }
 
   /** The cells of a key, which stand for {@code rowCount} rows, and its point on the ring. */
   public record Sample(
@@ -80,7 +102,12 @@ public final class KeySamples {
       StringJoiner text = new StringJoiner(", ", "(", ")");
       for (int c = 0; c < types.size(); c++) {
         Object cell = key.get(key.size() - types.size() + c);
-        text.add(cell == null ? "NULL" : TextFormat.format(types.get(c), cell));
+        text.add(
+            switch (cell) {
+              case null -> "NULL";
+              case Excerpt excerpt -> excerpt.text();
+              default -> TextFormat.format(types.get(c), cell);
+            });
       }
       return text.toString();
     }
@@ -172,7 +199,7 @@ public final class KeySamples {
                 || exchangeInput instanceof ExchangeInput.Rows
             ? taggedKey(section.rows(), row, plan)
             : columns;
-    shown.forEach(column -> key.add(section.rows().column(column).cell(row)));
+    shown.forEach(column -> key.add(Excerpt.orCell(section.rows().column(column).cell(row))));
     Deque<Sample> kept = byRoute.computeIfAbsent(route, _ -> new ArrayDeque<>());
     if (kept.size() == SAMPLES_PER_ROUTE) {
       kept.removeFirst();

@@ -49,6 +49,27 @@ class HotKeyListingTest {
   }
 
   @Test
+  void onlyTheStartOfALongKeyIsKept() {
+    console.define(database, "CREATE TABLE docs (id INT PRIMARY KEY, doc TEXT)");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW copies AS SELECT doc, string_to_array(doc, ',') AS parts,"
+            + " length(doc)::numeric * 1e3000 AS size, count(*) FROM docs GROUP BY 1, 2, 3");
+    for (int id = 0; id < WRITES; id++) {
+      console.write(
+          database,
+          id,
+          "INSERT INTO docs VALUES (%d, repeat('x', 3000) || '%d')".formatted(id, id % 2));
+      console.countRows(database, "SELECT * FROM copies");
+    }
+    assertThat(console.await(database.hotKeys()))
+        .extracting(HotKey::key)
+        .allMatch(key -> key.length() < 1_000)
+        .filteredOn(key -> key.startsWith("(xxx"))
+        .hasSize(2);
+  }
+
+  @Test
   void aNodeThatIsCutOffSaysSo() {
     console.cluster.network().block(new Network.Split(Set.of(other)));
     Database alone = other.process().orElseThrow().database();
