@@ -15,7 +15,9 @@ def run(cluster, debezium, statements, options="", unchecked="", pause=0):
     postgres = debezium.postgres
     for table in "ab":
         postgres.must(f"CREATE TABLE {table} {COLUMNS}", f"ALTER TABLE {table} ALTER big SET STORAGE EXTERNAL")
-    postgres.must("INSERT INTO a VALUES (1, 5, repeat('old', 2000))", "INSERT INTO b VALUES (2, 9, repeat('two', 2000))")
+    postgres.must(
+        "INSERT INTO a VALUES (1, 5, repeat('old', 2000))", "INSERT INTO b VALUES (2, 9, repeat('two', 2000))"
+    )
     founding = spawn(cluster.found)
     debezium.start("a", "b")
     founding.result()
