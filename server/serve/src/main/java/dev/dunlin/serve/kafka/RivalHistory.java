@@ -449,7 +449,7 @@ final class RivalHistory {
         }
         long offsetEnd = record.offset() & OFFSET_MASK;
         truncates |= read(record, (changed, _) -> hashes.add(hashOf(changed) | offsetEnd));
-        if (mark != null && (latest == null || !mark.precedes(latest))) {
+        if (mark != null && (latest == null || !(mark.isBlank() || mark.precedes(latest)))) {
           latest = mark;
         }
         end = record.offset() + 1;

@@ -91,6 +91,11 @@ record TransactionMark(
         || ((lsn > 0 && other.lsn > 0) ? lsn < other.lsn : commitMillis < other.commitMillis);
   }
 
+  /** Whether nothing orders it with others, as with a record that is no event. */
+  boolean isBlank() {
+    return id.isEmpty() && lsn == 0 && commitMillis == 0;
+  }
+
   /** Whether it is of a transaction, and has a place in the WAL. */
   boolean hasPlace() {
     return !id.isEmpty() && lsn > 0;
