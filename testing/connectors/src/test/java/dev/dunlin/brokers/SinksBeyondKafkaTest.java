@@ -320,6 +320,69 @@ class SinksBeyondKafkaTest {
     assertThat(pair.there("SELECT id FROM notes")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        CREATE TABLE staff (id INT PRIMARY KEY, rank INT) PARTITION BY RANGE (id);
+        CREATE TABLE @ PARTITION OF staff (UNIQUE (rank)) DEFAULT;
+        CREATE TABLE notes (id INT REFERENCES staff ON DELETE CASCADE) PARTITION BY RANGE (id);
+        CREATE TABLE all_notes PARTITION OF notes DEFAULT\
+        """,
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE TABLE notes (id INT REFERENCES @);
+        CREATE RULE r AS ON DELETE TO @ DO ALSO DELETE FROM notes WHERE id = OLD.id\
+        """
+      })
+  void aSwapLosesNoReferringRowByAPartitionOrARule(String tables) throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
+    pair.there(tables);
+    pair.sinkToTable("@", "");
+    awaitSameThere("TABLE @ ORDER BY id");
+    pair.there("INSERT INTO notes VALUES (1)");
+    pair.here("UPDATE @ SET rank = 3 - rank");
+    awaitStall("duplicate");
+    assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  @Test
+  void aLargeVersionNeedsARefillOnlyIfAReferredValueComesBack() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, email TEXT); INSERT INTO @ VALUES (1, 'a'), (2, 'b')");
+    pair.there(
+        "CREATE TABLE @ (id INT PRIMARY KEY, email TEXT UNIQUE); CREATE TABLE mails (email TEXT REFERENCES @ (email) ON DELETE CASCADE)");
+    pair.sinkToTable("@", "");
+    String sums = "SELECT count(*), sum(id) FROM @";
+    awaitSameThere(sums);
+    pair.there("INSERT INTO mails VALUES ('a'), ('b')");
+    String large =
+        "BEGIN; DELETE FROM @ WHERE id = %d; INSERT INTO @ SELECT i, 'u' || i FROM generate_series(%d, %2$d + 29999) i; %s; COMMIT";
+    pair.here(large.formatted(2, 10, "INSERT INTO @ VALUES (3, 'c')"));
+    awaitSameThere(sums);
+    assertThat(pair.here("SELECT count(last_error) FROM dunlin.sinks")).containsExactly("0");
+    pair.here(large.formatted(1, 50_000, "INSERT INTO @ VALUES (99999, 'a')"));
+    awaitSameThere(sums);
+    assertThat(pair.there("TABLE mails")).containsExactly("a");
+  }
+
+  @Test
+  void aRefillOfTablesThatReferToEachOtherPassesARule() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT, team INT); INSERT INTO @ VALUES (1, 1, NULL)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, team INT); CREATE TABLE gone (id INT);
+        CREATE TABLE teams (id INT PRIMARY KEY, lead INT REFERENCES @ ON DELETE CASCADE);
+        ALTER TABLE @ ADD FOREIGN KEY (team) REFERENCES teams ON DELETE SET NULL;
+        CREATE RULE r AS ON DELETE TO @ DO ALSO INSERT INTO gone VALUES (OLD.id)\
+        """);
+    pair.sinkToTable("@", "");
+    awaitSameThere("TABLE @");
+    pair.there("VACUUM FULL @");
+    pair.here("BEGIN; DELETE FROM @; INSERT INTO @ VALUES (2, 1, NULL); COMMIT");
+    awaitSameThere("TABLE @");
+  }
+
   @Test
   void aRefillSeesTheLastDigitsOfAFloat() throws Exception {
     pair.there("ALTER DATABASE %s SET extra_float_digits = 0".formatted(pair.login("PGDATABASE")));

@@ -10,10 +10,14 @@ import java.util.Optional;
  */
 final class ChangedRows {
   private static final String OWN = "TABLE parts";
+
+  /** Under row security, a table that refers to itself may have rows that are not the sink's. */
   private static final String REFERRING =
       """
-      SELECT DISTINCT conrelid FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')
-        AND coalesce(pg_partition_root(conrelid), conrelid) <> coalesce(pg_partition_root(confrelid), confrelid)\
+      SELECT DISTINCT leaf FROM given, pg_constraint,
+        LATERAL (SELECT conrelid UNION SELECT relid::oid FROM pg_partition_tree(conrelid)) found (leaf)
+      WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')
+        AND (leaf NOT IN (TABLE parts) OR row_security_active(target))\
       """;
 
   private final TargetDatabase database;

@@ -14,6 +14,8 @@ final class Refill {
   private static final String SELF_REFERENCES =
       TargetShape.WITH_PARTS
           + "SELECT 1 FROM pg_constraint WHERE conrelid = confrelid AND conrelid IN (TABLE parts)";
+  private static final String REFERENCES =
+      TargetShape.WITH_PARTS + "SELECT 1 FROM pg_constraint WHERE confrelid IN (TABLE parts)";
   private static final int TRIGGER_ON_DELETE = 1 << 3;
   private static final String GONE = "new_row IS NULL";
   private static final String CHANGED = "new_row IS NOT NULL";
@@ -126,9 +128,10 @@ final class Refill {
     }
   }
 
-  /** A delete may reach the rows that stay, so each way ends by comparing the table again. */
+  /** A delete may reach the rows that stay, so each way checks what it has done. */
   private void applyWhereDeletesCascadeBack() throws SQLException {
-    if (attempt(database, this::applyDeletesLast).isEmpty()) {
+    if (attempt(database, this::applyDeletesLast).isEmpty()
+        || attempt(database, this::applyDeletesFirst).isEmpty()) {
       return;
     }
     Optional<SQLException> refusal = attempt(database, this::applyAtOnce);
@@ -150,6 +153,21 @@ final class Refill {
     checkEqual();
   }
 
+  /** This counts rows and does not compare them, so a trigger may set a column. */
+  private void applyDeletesFirst() throws SQLException {
+    changeAtMost(oldRows(GONE), delete(GONE));
+    changeAtMost(oldRows(CHANGED), update("true"));
+    changeAtMost(0, insert(NEW));
+  }
+
+  private void changeAtMost(long rows, String statement) throws SQLException {
+    ChangedRows own = ChangedRows.in(database, table);
+    database.run(statement);
+    if (!own.areAtMost(rows)) {
+      throw new SQLException("the statement has cascaded back", "23503");
+    }
+  }
+
   /**
    * Unique values are checked row by row, so the counts put the deletes first and the inserts last.
    * Foreign keys act only when the statement ends, and by then each child has its new parent.
@@ -163,17 +181,19 @@ final class Refill {
 
   /** Deletes the changed rows, and others too if those lose nothing by being inserted again. */
   private boolean makesRoom() throws SQLException {
-    if (!hasOwnColumns && !areDeletesSeen(database, table, false)) {
+    if (!hasOwnColumns) {
       return deletesAlone(database, table, delete(CHANGED))
           || deletesAlone(database, table, "DELETE FROM " + table);
     }
-    long rows =
-        Long.parseLong(
-            database
-                .run("SELECT count(old_row) FROM pg_temp.dunlin_difference WHERE " + CHANGED)
-                .orElseThrow());
     ChangedRows own = ChangedRows.in(database, table);
-    return deletesAlone(database, table, delete(CHANGED)) && own.areAtMost(rows);
+    return deletesAlone(database, table, delete(CHANGED)) && own.areAtMost(oldRows(CHANGED));
+  }
+
+  private long oldRows(String condition) throws SQLException {
+    return Long.parseLong(
+        database
+            .run("SELECT count(old_row) FROM pg_temp.dunlin_difference WHERE " + condition)
+            .orElseThrow());
   }
 
   private void checkEqual() throws SQLException {
@@ -235,9 +255,15 @@ final class Refill {
         .formatted(table, columns, SNAPSHOT, place, condition);
   }
 
-  /** Runs a delete of rows that will come back, and undoes it if it reaches another table's. */
+  /**
+   * Runs a delete of rows that will come back, and undoes it if it reaches another table's. It is
+   * not tried where a trigger or a rule could remove referring rows, as late as at the commit.
+   */
   private static boolean deletesAlone(TargetDatabase database, String table, String delete)
       throws SQLException {
+    if (database.run(REFERENCES, table).isPresent() && areDeletesSeen(database, table, false)) {
+      return false;
+    }
     ChangedRows others = ChangedRows.inOthersThatReferTo(database, table);
     return attempt(
             database,

@@ -14,7 +14,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param storage changes whenever the table may have lost its rows with no DELETE
  * @param cascades the foreign keys by which a delete from it changes other rows
  * @param cascadesBack whether a delete can reach its other rows by way of another table, or under a
- *     view
+ *     view. One that only sets columns there ends, unless something refers to those.
  */
 record TargetShape(
     long oid,
@@ -54,9 +54,11 @@ record TargetShape(
                 ORDER BY oid), '[]')
               FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
             'cascadesBack', (
-              WITH RECURSIVE acting AS NOT MATERIALIZED (SELECT conrelid, confrelid, conparentid FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')),
+              WITH RECURSIVE acting AS NOT MATERIALIZED (SELECT conrelid, confrelid, conparentid, confdeltype, conkey FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')),
               reached (other) AS (
-                SELECT conrelid FROM acting WHERE confrelid IN (TABLE parts) AND conrelid NOT IN (TABLE parts)
+                SELECT conrelid FROM acting a WHERE confrelid IN (TABLE parts) AND conrelid NOT IN (TABLE parts)
+                  AND (confdeltype = 'c' OR pg_partition_root(conrelid) IS NOT NULL
+                    OR EXISTS (SELECT FROM pg_constraint WHERE confrelid = a.conrelid AND confkey && a.conkey))
                 UNION SELECT conrelid FROM acting JOIN reached ON confrelid = other WHERE conrelid NOT IN (TABLE parts))
               SELECT EXISTS (SELECT FROM acting WHERE conrelid IN (TABLE parts)
                 AND (confrelid IN (TABLE reached) OR confrelid = conrelid AND conrelid <> target AND conparentid = 0))),

@@ -88,6 +88,7 @@ final class TargetTable {
   private boolean isInParts;
 
   private boolean hasDeleted;
+  private final DeletedValues deletedValues;
 
   TargetTable(Connector sink, Relation relation, TargetDatabase database) throws SQLException {
     this.database = database;
@@ -97,6 +98,7 @@ final class TargetTable {
     quotedName = beside(name);
     Relation shown = DroppedColumns.hiddenIn(relation);
     fields = shown.fields();
+    deletedValues = new DeletedValues(fields);
     key = shown.key();
     indexed = SinkKeys.of(sink, relation);
     for (Field field : fields) {
@@ -122,6 +124,7 @@ final class TargetTable {
     deliveryHasDeleted = false;
     isInParts = false;
     hasDeleted = false;
+    deletedValues.clear();
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
     return TableBookmark.stream(
         layout + " " + Long.toHexString(Hashing.word(shape.storage())) + " " + shape.oid(),
@@ -251,12 +254,16 @@ final class TargetTable {
     insert(added);
     isInParts = false;
     hasDeleted = false;
+    deletedValues.clear();
   }
 
   private void delete(Batch rows, int row) throws SQLException {
     hasDeleted = true;
     deliveryHasDeleted = true;
     endsWithInsert = false;
+    if (isInParts) {
+      referred.ifPresent(by -> deletedValues.add(rows, row, by));
+    }
     String guard = hasNoOwnReferrer();
     add(
         new Step(
@@ -374,7 +381,10 @@ final class TargetTable {
   private void insert(Batch rows) throws SQLException {
     endsWithInsert |= !rows.isEmpty();
     // Pairs are found only within a part.
-    if (!rows.isEmpty() && hasDeleted && isInParts && refill == null && referred.isPresent()) {
+    if (hasDeleted
+        && isInParts
+        && refill == null
+        && referred.filter(by -> deletedValues.mayComeBackIn(rows, by)).isPresent()) {
       throw new SQLException(
           "A delete could cascade from a row that comes back, so the table is filled again.");
     }
