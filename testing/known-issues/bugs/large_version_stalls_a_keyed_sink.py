@@ -17,7 +17,9 @@ def start(pair, user="postgres", columns="*"):
 
 
 def agrees(pair, columns="*"):
-    return until(lambda: pair.agree(f"SELECT {columns} FROM t ORDER BY 1", f"SELECT {columns} FROM copy ORDER BY 1"), 20)
+    return until(
+        lambda: pair.agree(f"SELECT {columns} FROM t ORDER BY 1", f"SELECT {columns} FROM copy ORDER BY 1"), 20
+    )
 
 
 def run(cluster, rows):

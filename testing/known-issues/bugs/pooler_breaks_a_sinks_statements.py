@@ -4,6 +4,7 @@ import os
 import shutil
 import time
 
+import pytest
 from rig import expect, until
 from rig.sql import Session
 from scenes.pair import Pair
@@ -32,6 +33,7 @@ def run(cluster, mode):
     expect(states == [("running", None)] * 2, f"the sinks show {states}")
 
 
+@pytest.mark.race
 def test(cluster):
     run(cluster, "transaction")
 

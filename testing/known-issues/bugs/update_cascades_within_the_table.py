@@ -6,9 +6,12 @@ from scenes.pair import Pair
 
 def run(cluster, action):
     pair = Pair(cluster)
-    pair.postgres.must(f"CREATE TABLE copy (id int PRIMARY KEY, code text UNIQUE, parent text REFERENCES copy (code) {action})")
+    pair.postgres.must(
+        f"CREATE TABLE copy (id int PRIMARY KEY, code text UNIQUE, parent text REFERENCES copy (code) {action})"
+    )
     cluster.must(
-        "CREATE TABLE t (id INT PRIMARY KEY, code TEXT, parent TEXT)", "INSERT INTO t VALUES (1, 'a', NULL), (2, 'b', 'a')"
+        "CREATE TABLE t (id INT PRIMARY KEY, code TEXT, parent TEXT)",
+        "INSERT INTO t VALUES (1, 'a', NULL), (2, 'b', 'a')",
     )
     pair.start_sink("t")
     assert until(lambda: pair.agree("TABLE t ORDER BY 1", "TABLE copy ORDER BY 1"), 30)

@@ -17,7 +17,9 @@ def start(pair, user="postgres", columns="*"):
 
 
 def agrees(pair, columns="*"):
-    return until(lambda: pair.agree(f"SELECT {columns} FROM t ORDER BY 1", f"SELECT {columns} FROM copy ORDER BY 1"), 20)
+    return until(
+        lambda: pair.agree(f"SELECT {columns} FROM t ORDER BY 1", f"SELECT {columns} FROM copy ORDER BY 1"), 20
+    )
 
 
 STAFF = "id int, region int, boss int, boss_region int, rank int, PRIMARY KEY (id, region), UNIQUE (region, rank)"
@@ -52,7 +54,9 @@ def run(cluster, schema, swaps=False):
         cluster.must("INSERT INTO t VALUES (3, 1, NULL, NULL, 3)")
     own = ("TABLE t ORDER BY 1", "SELECT * FROM copy WHERE region = 1 ORDER BY 1")
     assert until(lambda: pair.is_stalled("k") or pair.agree(*own), 60)
-    expect(pair.postgres.must("TABLE other"), f"its boss has stayed, but the row is gone. The sink shows {pair.state('k')}")
+    expect(
+        pair.postgres.must("TABLE other"), f"its boss has stayed, but the row is gone. The sink shows {pair.state('k')}"
+    )
 
 
 def test_sibling_partition_at_a_swap(cluster):

@@ -29,7 +29,8 @@ final class DeletedValues {
     // 1.0 equals 1.00, though their texts differ.
     isInDoubt |=
         bytes > BYTES_MAX
-            || !referred.all().stream().allMatch(c -> Conversions.isCanonical(fields.get(c).type()));
+            || !referred.all().stream()
+                .allMatch(c -> Conversions.isCanonical(fields.get(c).type()));
     if (!isInDoubt && referred.canBeReferredTo(c -> rows.column(c).cell(row) == null)) {
       String text = text(rows, row, referred);
       texts.add(text);
