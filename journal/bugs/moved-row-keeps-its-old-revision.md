@@ -5,21 +5,22 @@
 **How it showed.** Two sources fed a table with a revision column. One transaction deleted a row at revision 5 from one of PostgreSQL's tables, and inserted it into the other at revision 1. The deleted row stayed for good. The release lost the row instead.
 
 **Cause.** The writes of a commit have no order, so `SharedKeys` turns the losing source's rows into copies of the winner. That took the delete away, and the winner lost to revision 5.
-With no transaction metadata, or a late delete, the new row was saved first, and lost. `RivalSources` then withdrew the delete, since the other source had passed a row of that key.
 
 **Fix.** Where a row beats a tombstone, the losing delete stays, and the copy follows it in the same write. Either order of the two writes then ends with the winner.
 
-For a withdrawn delete, `OutrankedRows` reads the stored row. If its revision is above all that the other sources have left for the key, the event deletes that revision and stores their row, in one write. That row is made again from their topics, with any later updates.
-If it cannot be made, the source stalls, and says what to do. That is so if the events lack a large value, if the delete's own record stores another key, or if the rows of one batch would take over a sixteenth of the heap.
+**Test.** `SourceFamilyTest.aRowThatMovesInOneTransactionMayBeginAtALowerRevision`. It failed without the fix. The tester's script passes with it.
 
-To store the other's row after every withdrawn delete was weighed. It needs no read, but would rewrite rows that are right, in all of a new source's backlog.
-
-**Test.** `SourceFamilyTest.aRowThatMovesInOneTransactionMayBeginAtALowerRevision` and `soMayOneWhoseDeleteComesLate`. Each failed without its fix. The tester's script passes.
-So did one run of 3,000 random moves and updates with random revisions, through a real connector with no metadata.
-
-**Cost.** One more row in the commit for each such delete. In a table with a revision column, withdrawn deletes cost a read of their keys, and lost rows another read of the other's topic. Neither was measured.
+**Cost.** One more row in the commit for each such delete.
 
 ## What is left
 
-This is known only from reading the code. With metadata, a delete may come so late that the other source has stopped waiting for it. If that source saves another event of the key between this one's look at its topic and the write, the row that is stored again is out of date.
-A row at a revision above the deleted one is safe. With no metadata the sources take turns, so that cannot happen on one node.
+`moved_row_loses_to_a_late_delete`: with no transaction metadata, or a late delete, the new row is saved first, and loses to the higher revision. `RivalSources` then withdraws the delete, since the other source has passed a row of that key. If an update overtakes the old revision, it takes the old row's large values.
+
+A fixer (a model) built a repair. For a withdrawn delete it read the stored row. If that outranked all that the other sources had left, the event deleted it, and stored their row again from their topics. Its test passed, and so did 3,000 random moves through a real connector.
+It was undone, since a second independent tester (a model) showed three faults of it:
+
+- It could not tell the deleted row from a user's correction with a higher revision. A new source's old delete wiped such a confirmed write, which is worse than the bug. `fixed/test_old_delete_undoes_a_correction.py` shows that.
+- It stalled where no row had lost: `fixed/test_superseded_delete_stalls_a_new_source.py`.
+- It stalled at a bulk move of wide rows.
+
+Asking the source's own topic for the deleted revision would still wipe a correction that has that number by chance. A safe repair must know which source wrote the stored row.

@@ -27,3 +27,6 @@ All tries get the same answer. Before, that retry was right, and every repeat of
 With no signature, only the time is noticed, and not another zone or setting: the known issue `repeat_of_a_long_returning_takes_the_new_zone`. That goes for a signature of over 4 KiB, one past a transaction's share, and a key from before format 8.
 A refusal of all these would also hit the usual repeat, whose settings are the same. A logged hash of the constants would tell them apart from format 8 on, and was not tried.
 By reading, a write that a retry has saved after a change of its `RETURNING`'s columns still returns each repeat's own time.
+
+A second independent tester (a model) showed another face of the unsaved first try, `retry_computes_with_the_narrow_type`: after a widening, its `INT` expression overflows on the retry's `BIGINT` row. The write is saved, and gets `40003`. This fix brought that too.
+That tester also saw a transaction's repeat take one statement's parameter for another's, in folders of format 8 from before this fix. No release has written those.

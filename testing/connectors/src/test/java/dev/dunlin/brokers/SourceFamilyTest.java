@@ -267,46 +267,6 @@ class SourceFamilyTest {
   }
 
   @Test
-  void soMayOneWhoseDeleteComesLate(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "outranked", 1);
-    rig.sql("DROP SOURCE outranked_a");
-    rig.sql("DROP SOURCE outranked_b");
-    rig.sql("DROP TABLE outranked_a");
-    rig.sql("CREATE TABLE outranked_a (id INT PRIMARY KEY, n INT, w TEXT) WITH (revision = 'n')");
-    shop.createSource("outranked_a", "a", "");
-    shop.createRival("outranked_b");
-    for (int id = 1; id <= 4; id++) {
-      shop.send(shop.event("a", 0, 1, id, id, 5).with("'n':5", "'n':5,'w':'old'"));
-    }
-    shop.send(shop.end(1, 4, 0));
-    String rows = "TABLE outranked_a ORDER BY id";
-    rig.awaitRows(rows, "1|5|old", "2|5|old", "3|5|old", "4|5|old");
-    // Each is an id, a revision and a text. The row 3 wins at once, and 4 has no whole row.
-    String unsent = "__debezium_unavailable_value";
-    List<String> moved =
-        List.of("1 1 new", "1 2 " + unsent, "2 3 new", "2 1 low", "3 7 new", "4 1 " + unsent);
-    for (int at = 0; at < moved.size(); at++) {
-      String[] row = moved.get(at).split(" ", -1);
-      shop.send(
-          shop.event("b", 0, 4, at + 1, Integer.parseInt(row[0]), 0)
-              .with("'n':0", "'n':%s,'w':'%s'".formatted(row[1], row[2])));
-    }
-    shop.send(shop.end(4, 0, moved.size()));
-    rig.awaitRows(rows, "1|5|old", "2|5|old", "3|7|new", "4|5|old");
-    shop.send(
-        shop.event("a", 0, 2, 1, 1, 5).asDelete(),
-        shop.event("a", 0, 2, 2, 2, 5).asDelete().with(",'n':5", ""),
-        shop.event("a", 0, 2, 3, 3, 5).asDelete().with(",'n':5", ""),
-        shop.end(2, 3, 0));
-    rig.awaitRows(rows, "1|2|new", "2|3|new", "3|7|new", "4|5|old");
-    shop.send(shop.event("a", 0, 3, 1, 4, 5).asDelete(), shop.end(3, 1, 0));
-    shop.awaitError("a", "has lost to the higher revision");
-    rig.sql("DELETE FROM outranked_a WHERE id = 4");
-    shop.send(shop.event("a", 0, 5, 1, 9, 5).with("'n':5", "'n':5,'w':'last'"), shop.end(5, 1, 0));
-    rig.awaitRows(rows, "1|2|new", "2|3|new", "3|7|new", "9|5|last");
-  }
-
-  @Test
   void aRivalsPastReachesBackToWhereItBeganAndNotToItsLastSkip(Rig rig) throws Exception {
     Shop shop = Shop.of(rig, "begun", 1);
     rig.sql("DROP SOURCE begun_a");

@@ -309,6 +309,19 @@ class FailedRepeatsTest {
   }
 
   @Test
+  void aCastThatAWideningMovesTakesNoOtherColumnsValue() throws SQLException {
+    run(admin, "CREATE TABLE recast (size SMALLINT, cents INT, note VARCHAR(5))");
+    String insert = "INSERT INTO recast VALUES (7, 900, 'x') RETURNING note, size::int, cents::int";
+    run(feed, name);
+    assertThat(rows(feed, insert)).containsExactly("x|7|900");
+    run(
+        admin,
+        "ALTER TABLE recast ALTER size TYPE INT, ALTER cents TYPE BIGINT, ALTER note TYPE VARCHAR(9)");
+    run(feed, name);
+    assertThat(rows(feed, insert)).containsExactly("x|7|900");
+  }
+
+  @Test
   void aReturningThatIsTooLongToLogGivesNoNewTime() throws SQLException {
     String insert = "INSERT INTO t VALUES (1) RETURNING now(), '%s'".formatted("a".repeat(5000));
     run(feed, name);

@@ -6,12 +6,10 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.serve.json.JsonRow;
-import dev.dunlin.serve.session.Clocks;
 import dev.dunlin.serve.upstream.Check;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,9 +35,6 @@ final class RivalHistory {
 
   /** Of 8 bytes each. The stretches beyond them are read for each batch. */
   private static final long HASHES_MAX = Runtime.getRuntime().maxMemory() >> 9;
-
-  /** Of the records whose rows {@link #rowsOf} gives at once. */
-  private static final long ROW_BYTES_MAX = Runtime.getRuntime().maxMemory() >> 4;
 
   /** When an event happened. A tombstone has no mark. */
   record Moment(@Nullable TransactionMark mark, long recordMillis) {
@@ -223,69 +218,6 @@ final class RivalHistory {
   /** Gives a key's records in their order, and maybe some others. */
   void forEachOf(List<@Nullable Object> cells, Consumer<ConsumerRecord<byte[], byte[]>> out) {
     scan(stretches, new long[] {hashOf(cells)}, out);
-  }
-
-  /**
-   * For a table with a revision column: the rows that the saved events would have left of some
-   * keys, had those had no rows before. It lacks those that need earlier values, or do not fit.
-   */
-  Map<List<@Nullable Object>, @Nullable Object[]> rowsOf(Set<List<@Nullable Object>> keys) {
-    rows.renewDefaults(Clocks.now(shift.database));
-    Replay replay = new Replay(keys);
-    scan(
-        stretches, keys.stream().mapToLong(RivalHistory::hashOf).sorted().toArray(), replay::apply);
-    return replay.left;
-  }
-
-  private final class Replay {
-    private final Set<List<@Nullable Object>> keys;
-    private final Map<List<@Nullable Object>, @Nullable Object[]> left = new HashMap<>();
-    private long bytes;
-
-    Replay(Set<List<@Nullable Object>> keys) {
-      this.keys = keys;
-    }
-
-    void apply(ConsumerRecord<byte[], byte[]> record) {
-      // An update may name its own key as the old one.
-      Set<List<@Nullable Object>> deleted = new HashSet<>();
-      boolean truncates =
-          read(
-              record,
-              (changed, spelling) -> {
-                if (spelling == null) {
-                  deleted.add(changed);
-                } else if (keys.contains(changed)) {
-                  deleted.remove(changed);
-                  store(changed, spelling, record);
-                }
-              });
-      deleted.forEach(left::remove);
-      if (truncates) {
-        left.clear();
-      }
-    }
-
-    private void store(
-        List<@Nullable Object> changed,
-        JsonRow.Spelling spelling,
-        ConsumerRecord<byte[], byte[]> record) {
-      @Nullable Object[] old = left.get(changed);
-      List<Integer> unsent =
-          event.op().equals("r") ? List.of() : Placeholder.columnsIn(event.after, table);
-      @Nullable Object[] row = rows.row(event.after, unsent, spelling, record);
-      int revision = table.options().revision().orElseThrow();
-      if (old == null) {
-        bytes += record.value().length;
-        if (unsent.isEmpty() && bytes <= ROW_BYTES_MAX) {
-          left.put(changed, row);
-        }
-      } else if (row[revision] instanceof Long given
-          && !(old[revision] instanceof Long kept && given < kept)) {
-        unsent.forEach(c -> row[c] = old[c]);
-        left.put(changed, row);
-      }
-    }
   }
 
   private void scan(
@@ -514,25 +446,15 @@ final class RivalHistory {
     return cells;
   }
 
-  /** For a delete of the reader's whose row has beaten this rival's. */
-  void doubtLostRow(long deleteOffset) {
-    stallUnlessAccepted(
-        "a row of \"%s\" has lost to the higher revision of one that the record at offset %d deletes, and cannot be stored again"
-            .formatted(rival.name(), deleteOffset),
-        "Delete that key's row from the table. Then delete it in the database too, and insert it there again.");
-  }
-
   private void doubt(String why) {
-    stallUnlessAccepted(
-        "its next events could undo later ones that \"%s\" has saved in its table, and %s"
-            .formatted(rival.name(), why),
-        "If no row has moved between their tables, they do no harm. Otherwise give this source a table of its own.");
-  }
-
-  private void stallUnlessAccepted(String problem, String remedy) {
     Unchecked unchecked = new Unchecked(shift.connector);
     if (!unchecked.has(Check.MOVES)) {
-      throw unchecked.stall(List.of(Check.MOVES.found(problem, remedy)));
+      throw unchecked.stall(
+          List.of(
+              Check.MOVES.found(
+                  "its next events could undo later ones that \"%s\" has saved in its table, and %s"
+                      .formatted(rival.name(), why),
+                  "If no row has moved between their tables, they do no harm. Otherwise give this source a table of its own.")));
     }
   }
 }

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>An event loses its effect on a key if the rival's last saved event of that key stores a row,
  * and is later or of the same transaction. Its shard then does not pass it, so the next reader
  * judges it again. A row with a higher revision stays, unless its own table goes on to delete it.
- * {@link OutrankedRows} then brings the rival's row back.
  */
 final class RivalSources {
   private final Shift shift;
@@ -53,17 +52,13 @@ final class RivalSources {
   /** Judges one batch, which may be saved in many steps, but gets no more events. */
   final class Judge {
     private final SourceBatch batch;
-    private final StoredRows.Lookup lookup;
-    private final boolean beatsTombstones;
     private final Set<List<@Nullable Object>> keys = new HashSet<>();
     private final Map<RivalHistory, RivalHistory.Search> searches = new HashMap<>();
     private RivalHistory.@Nullable Search ownSearch;
     private boolean hasReadPast;
 
-    Judge(SourceBatch batch, StoredRows.Lookup lookup, boolean beatsTombstones) {
+    Judge(SourceBatch batch) {
       this.batch = batch;
-      this.lookup = lookup;
-      this.beatsTombstones = beatsTombstones;
     }
 
     /**
@@ -74,8 +69,6 @@ final class RivalSources {
       if (rivals.isEmpty()) {
         return;
       }
-      OutrankedRows outranked = new OutrankedRows(table, batch, lookup, beatsTombstones);
-      outranked.undoSwaps(from, to);
       Moment first = momentOf(batch.events().get(from).record());
       boolean isBacklog = first.recordMillis() < SourceFamily.joinedMillisOf(shift.connector);
       // Other databases' transactions do not wait for each other, so any live one could be behind.
@@ -86,12 +79,10 @@ final class RivalSources {
           rivals.stream().filter(each -> each.hasSavedSince(first, isBacklog)).toList()) {
         Map<List<@Nullable Object>, Stored> held =
             searches.computeIfAbsent(rival, _ -> rival.new Search(keys())).rows();
-        outranked.noteRival(rival, held);
         for (int at = from; at < to && !held.isEmpty(); at++) {
-          withdraw(at, held, outranked);
+          withdraw(at, held);
         }
       }
-      outranked.swap(from, to);
     }
 
     private Set<List<@Nullable Object>> keys() {
@@ -105,8 +96,7 @@ final class RivalSources {
       return keys;
     }
 
-    private void withdraw(
-        int at, Map<List<@Nullable Object>, Stored> held, OutrankedRows outranked) {
+    private void withdraw(int at, Map<List<@Nullable Object>, Stored> held) {
       SourceBatch.Event event = batch.events().get(at);
       Decoder.Effect effect = event.effect();
       boolean losesDelete = laterRow(event, effect.deleted(), held).isPresent();
@@ -116,9 +106,6 @@ final class RivalSources {
               .isPresent();
       if (losesDelete || losesRow) {
         batch.replaceEffect(at, effect.without(losesDelete, losesRow));
-      }
-      if (losesDelete) {
-        outranked.noteWithdrawn(at, effect);
       }
       if (losesDelete
           && !losesRow

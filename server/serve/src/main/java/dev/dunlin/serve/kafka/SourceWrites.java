@@ -119,12 +119,12 @@ final class SourceWrites {
       this.batch = batch;
       this.winsTies = winsTies;
       this.settledVersion = settledVersion;
+      judge = rivals.new Judge(batch);
       // A database may insert a deleted key again, with any revision.
       beatsTombstones =
           isFromDatabase
               && (hasOnePartition || !winsTies)
               && table.options().revision().isPresent();
-      judge = rivals.new Judge(batch, lookup, beatsTombstones);
       waves =
           new Waves(
               shift.connector,

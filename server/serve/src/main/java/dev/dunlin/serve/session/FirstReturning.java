@@ -61,7 +61,11 @@ record FirstReturning(Session session, Relation.Table table, long version) {
   private Optional<Statement.Returning> withValuesOf(Statement.Returning first) {
     Statement.Returning own = session.versions().returning().orElseThrow();
     List<Expr> values = WriteSignature.computedIn(first);
-    if (!Ops.types(values).equals(Ops.types(WriteSignature.computedIn(own)))) {
+    List<Expr> owns = WriteSignature.computedIn(own);
+    // A widening may take one column's cast away, and give another column one.
+    if (!Ops.types(values).equals(Ops.types(owns))
+        || IntStream.range(0, values.size())
+            .anyMatch(c -> !values.get(c).inputs().equals(owns.get(c).inputs()))) {
       return Optional.empty();
     }
     Iterator<Expr> next = values.iterator();
