@@ -311,6 +311,7 @@ class FailedRepeatsTest {
   @Test
   void aCastThatAWideningMovesTakesNoOtherColumnsValue() throws SQLException {
     run(admin, "CREATE TABLE recast (size SMALLINT, cents INT, note VARCHAR(5))");
+    run(admin, "GRANT ALL ON recast TO PUBLIC");
     String insert = "INSERT INTO recast VALUES (7, 900, 'x') RETURNING note, size::int, cents::int";
     run(feed, name);
     assertThat(rows(feed, insert)).containsExactly("x|7|900");
