@@ -26,6 +26,15 @@ It ran again near the end of the fixes, with the seeds 21403 and 21404.
 
 By the medians, the p99 rose by four fifths, and an event took 8% more CPU. But the two slow runs waited far longer for the host, and the one that did not is within the release's range or better. So no cost is shown, and a small one is not ruled out.
 
+The last fixes were timed with the seeds 31507 and 31508.
+
+| commit | p99, ms | events for each CPU-second | the machine's wait for its host, CPU-seconds |
+|---|---|---|---|
+| 5074c773 | 154, 89, 95 | 8,986, 11,509, 11,601 | 29, 1, 4 |
+| a74f3446 | 87, 84, 83 | 11,317, 11,212, 11,401 | 1, 2, 24 |
+
+The rise of the p99 did not repeat. By the medians, an event took 2% more CPU.
+
 ## `hour-six`, with a kill and query changes
 
 ```sh

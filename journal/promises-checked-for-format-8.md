@@ -31,6 +31,18 @@ The tester then let one node in eight do so in the two large records, and gave t
 The records' errors led to [a transaction that outlived its new table](bugs/transaction-outlives-its-new-table.md). They left out the Java client, connectors, backups and upgrades.
 A tester of those compared about 10,000 versions of Java subscribers, PostgreSQL sinks and webhooks under faults, and none differed. Its scripts found seven bugs with rare triggers.
 
+## After the last fixes
+
+Two more independent testers (models) ran the three checkers of clients' records, once each. None covers connectors, the Java client, backups or upgrades.
+
+| commit | features | promises | ledger |
+|---|---|---|---|
+| `7b934a9a` | all held, 5,494 writes | 41 of 41, 33,566 writes | 53 of 53, 1,290 writes |
+| `a74f3446` | 83 of 83, 3,003 writes | 39 of 39, 13,856 writes | 51 of 51, 948 writes |
+
+At the first commit, a record with bulk writes held 53 of 54: [a version had no `progress` row](bugs/version-in-doubt-has-no-progress-row.md). Another had no verdict, since its faults went beyond the promises.
+In both runs of `ledger`, on crowded cores, some large writes waited 69 to 311 s while faults came back to back. That was not looked into.
+
 ## The scripts of the reports against `5074c773`
 
 Their 235 cases ran at `f67b97df`, without their controls. 229 passed.
