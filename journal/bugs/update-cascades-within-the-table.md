@@ -4,16 +4,14 @@
 
 **How it showed.** The table refers to itself `ON UPDATE CASCADE`. One version renames a parent from `a` to `old`, and inserts a new `a`. The child has `a` in Dunlin and `old` in PostgreSQL, and the sink shows as running. `5074c773` has it too.
 
-**Cause.** The sink looked only at foreign keys that act on deletes.
+**Cause.** The sink looks only at foreign keys that act on deletes.
 
-**Fix.** An update finds no row if it would change a value that a child refers to by such a key. A refill then succeeds if the children have changed too, or stalls.
-Counting changed rows was rejected: a trigger that updates the table, or `track_counts = off`, would cost a refill at every delivery.
+**Test.** `update_cascades_within_the_table` and `update_cascades_to_its_own_row`, which are expected to fail.
 
-**Test.** `SinksBeyondKafkaTest.anUpdateThatWouldCascadeToAChildThatStaysStallsIt`.
+**Tried, and undone.** A fixer (a model) made an update find no row if it would change a value that a child refers to, so that a refill followed. A second independent tester (a model) showed that this was worse:
 
-**Cost.** A refill for each version that renames a parent with children. The case above stalls until the child changes, though its data is consistent.
+- Each ordinary rename of a parent took a refill. That joined later versions into a swap, which reset columns that only PostgreSQL has: `fixed/test_rename_wipes_a_tables_own_columns.py`.
+- A name that was used again before the refill stalled the sink: `fixed/test_rename_stalls_when_its_name_is_reused.py`. So did a user with no right to delete, and some triggers.
+- It missed a row that refers to its own old value, a generated column, and a cascade that returns by a second table.
 
-## What is left
-
-`update_cascades_within_the_table`: a user with no `TEMPORARY` gets no such check, since the refill could stall at every ordinary rename, which `5074c773` delivers rightly.
-By the code, the check also misses a foreign key on the table under a view, one of a partition's parent, and a child that row security hides.
+Counting the changed rows was weighed too. A trigger that updates the table would then cost a refill at every delivery.

@@ -384,22 +384,6 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
-  void anUpdateThatWouldCascadeToAChildThatStaysStallsIt() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT PRIMARY KEY, code TEXT, parent TEXT); INSERT INTO @ VALUES (1, 'a', NULL), (2, 'b', 'a')");
-    pair.there(
-        "CREATE TABLE @ (id INT PRIMARY KEY, code TEXT UNIQUE, parent TEXT REFERENCES @ (code) ON UPDATE CASCADE)");
-    pair.sinkToTable("@", "");
-    String all = "TABLE @ ORDER BY id";
-    awaitSameThere(all);
-    pair.here(
-        "BEGIN; UPDATE @ SET code = 'old' WHERE id = 1; INSERT INTO @ VALUES (3, 'a', NULL); COMMIT");
-    awaitStall("refers to one that is gone");
-    pair.here("UPDATE @ SET parent = 'old' WHERE id = 2");
-    awaitSameThere(all);
-  }
-
-  @Test
   void aRefillSeesTheLastDigitsOfAFloat() throws Exception {
     pair.there("ALTER DATABASE %s SET extra_float_digits = 0".formatted(pair.login("PGDATABASE")));
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY, x REAL); INSERT INTO @ VALUES (1, 12345.67)");

@@ -90,9 +90,22 @@ final class Subscribed {
             .formatted(cluster.addresses().get(gateway), named(user)));
   }
 
+  /** A transaction is sent again if another test's migration of its own table has refused it. */
   List<String> hereAs(String user, String sql) throws SQLException {
-    try (Connection connection = connectHere(user)) {
-      return Rig.rows(connection, named(sql));
+    for (int tries = 1; ; tries++) {
+      try (Connection connection = connectHere(user)) {
+        return Rig.rows(connection, named(sql));
+      } catch (SQLException error) {
+        boolean hasMetMigration =
+            "40001".equals(error.getSQLState())
+                && error.getMessage().contains("a relation was altered by another statement");
+        if (!hasMetMigration
+            || !sql.startsWith("BEGIN")
+            || !sql.endsWith("COMMIT")
+            || tries == 10) {
+          throw error;
+        }
+      }
     }
   }
 

@@ -17,6 +17,7 @@ final class Refill {
   private static final String REFERENCES =
       TargetShape.WITH_PARTS + "SELECT 1 FROM pg_constraint WHERE confrelid IN (TABLE parts)";
   private static final int TRIGGER_ON_DELETE = 1 << 3;
+  private static final int LOCK_TRIES_MAX = 10;
   private static final String GONE = "new_row IS NULL";
   private static final String CHANGED = "new_row IS NOT NULL";
   private static final String NEW = "old_row IS NULL";
@@ -109,6 +110,9 @@ final class Refill {
     }
     differenceQuery = differenceQuery(identity, referred);
     findDifference();
+    if (!isView) {
+      lockOldRows();
+    }
     if (cascadesBack || database.run(SELF_REFERENCES, table).isPresent()) {
       applyWhereDeletesCascadeBack();
       return;
@@ -125,6 +129,26 @@ final class Refill {
       // A view's equal rows cannot be told apart, so the delete of one has taken them all.
       findDifferenceAgain();
       database.run(insert(NEW));
+    }
+  }
+
+  /** Another's update of a row gives it a new ctid, and no statement here would then find it. */
+  private void lockOldRows() throws SQLException {
+    String lock =
+        """
+        SELECT count(*) FROM (SELECT FROM %s WHERE (%s) IN (SELECT old_table, old_row FROM pg_temp.dunlin_difference)
+          FOR NO KEY UPDATE) locked\
+        """
+            .formatted(table, place);
+    for (int tries = 1;
+        Long.parseLong(database.run(lock).orElseThrow()) < oldRows("true");
+        tries++) {
+      if (tries == LOCK_TRIES_MAX) {
+        throw new SQLException(
+            "others keep changing the rows that a snapshot must change, or a policy forbids that",
+            "40001");
+      }
+      findDifferenceAgain();
     }
   }
 

@@ -13,8 +13,6 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param storage changes whenever the table may have lost its rows with no DELETE
  * @param cascades the foreign keys by which a delete from it changes other rows
- * @param updateCascades those by which an update changes other rows of the table itself. None if
- *     the user may not create temporary tables, since a refill could then stall at any rename.
  * @param cascadesBack whether a delete can reach its other rows by way of another table, or under a
  *     view. One that only sets columns there ends, unless something refers to those.
  */
@@ -23,7 +21,6 @@ record TargetShape(
     String storage,
     Map<String, Column> columns,
     List<Cascade> cascades,
-    List<Cascade> updateCascades,
     boolean cascadesBack) {
   /**
    * Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it.
@@ -38,17 +35,6 @@ record TargetShape(
             WHERE ev_class = part AND ev_type = '1' AND refclassid = 'pg_class'::regclass) found (below))
       """;
 
-  private static final String FOREIGN_KEYS =
-      """
-      SELECT coalesce(json_agg(json_build_object(
-        'referred', ARRAY(SELECT attname FROM unnest(confkey) WITH ORDINALITY k (attnum, nth)
-          JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid ORDER BY nth),
-        'own', ARRAY(SELECT attname FROM unnest(conkey) WITH ORDINALITY k (attnum, nth)
-          JOIN pg_attribute USING (attnum) WHERE attrelid = target AND conrelid = target AND confrelid = target ORDER BY nth))
-        ORDER BY oid), '[]')
-      FROM pg_constraint\
-      """;
-
   /** A crash empties an unlogged table in place. It also resets the server's statistics. */
   private static final String QUERY =
       WITH_PARTS
@@ -59,9 +45,14 @@ record TargetShape(
               SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
                 SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
               FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
-            'cascades', (%1$s WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
-            'updateCascades', (%1$s WHERE conrelid = target AND confrelid = target AND confupdtype IN ('c', 'n', 'd')
-              AND has_database_privilege(current_database(), 'TEMPORARY')),
+            'cascades', (
+              SELECT coalesce(json_agg(json_build_object(
+                'referred', ARRAY(SELECT attname FROM unnest(confkey) WITH ORDINALITY k (attnum, nth)
+                  JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid ORDER BY nth),
+                'own', ARRAY(SELECT attname FROM unnest(conkey) WITH ORDINALITY k (attnum, nth)
+                  JOIN pg_attribute USING (attnum) WHERE attrelid = target AND conrelid = target AND confrelid = target ORDER BY nth))
+                ORDER BY oid), '[]')
+              FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
             'cascadesBack', (
               WITH RECURSIVE acting AS NOT MATERIALIZED (SELECT conrelid, confrelid, conparentid, confdeltype, conkey FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')),
               reached (other) AS (
@@ -80,8 +71,7 @@ record TargetShape(
                 'type', format_type(atttypid, atttypmod))), '{}')
               FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
           FROM given\
-          """
-              .formatted(FOREIGN_KEYS);
+          """;
 
   /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
   record Column(int number, long typeOid, int typeModifier, String type) {}

@@ -45,9 +45,7 @@ final class TargetTable {
     INSERT,
     ONE_ROW,
     /** A delete that finds no row while another row of the table refers to it. */
-    GUARDED_DELETE,
-    /** An update that finds no row if it would cascade to another row of the table. */
-    GUARDED_UPDATE
+    GUARDED_DELETE
   }
 
   private record Step(String sql, Kind kind) {}
@@ -63,7 +61,7 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<Step> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape(0, "", Map.of(), List.of(), List.of(), false);
+  private TargetShape shape = new TargetShape(0, "", Map.of(), List.of(), false);
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
@@ -305,39 +303,16 @@ final class TargetTable {
     StringBuilder condition = new StringBuilder();
     for (TargetShape.Cascade cascade : shape.cascades()) {
       if (refill == null && !cascade.own().isEmpty()) {
-        condition.append(" AND ").append(hasNoReferrerBy(cascade));
-      }
-    }
-    return condition.toString();
-  }
-
-  /** More of an update's condition, for the same reason. */
-  private String cascadesToNoOwnRow(Batch rows, int row) throws SQLException {
-    StringBuilder condition = new StringBuilder();
-    for (TargetShape.Cascade cascade : shape.updateCascades()) {
-      List<Integer> changing =
-          all().stream()
-              .filter(c -> cascade.referred().contains(fields.get(c).name()))
-              .filter(c -> key.isEmpty() || !key.get().contains(c))
-              .toList();
-      if (refill == null && !changing.isEmpty()) {
         condition.append(
-            " AND (%s OR %s)"
+            " AND NOT EXISTS (SELECT FROM %s r WHERE %s = %s AND %s IS DISTINCT FROM %3$s)"
                 .formatted(
-                    list(changing, c -> equality(rows, row, c), " AND "),
-                    hasNoReferrerBy(cascade)));
+                    quotedName,
+                    rowOf("r", cascade.own()),
+                    rowOf(quotedName, cascade.referred()),
+                    rowOf("r", cascade.referred())));
       }
     }
     return condition.toString();
-  }
-
-  private String hasNoReferrerBy(TargetShape.Cascade cascade) throws SQLException {
-    return "NOT EXISTS (SELECT FROM %s r WHERE %s = %s AND %s IS DISTINCT FROM %3$s)"
-        .formatted(
-            quotedName,
-            rowOf("r", cascade.own()),
-            rowOf(quotedName, cascade.referred()),
-            rowOf("r", cascade.referred()));
   }
 
   private String rowOf(String table, List<String> names) throws SQLException {
@@ -350,12 +325,10 @@ final class TargetTable {
 
   private void update(Batch rows, int old, int now) throws SQLException {
     String cells = list(all(), c -> columns.get(c) + " = " + literal(rows, now, c), ", ");
-    String guard = cascadesToNoOwnRow(rows, now);
     add(
         new Step(
-            "UPDATE %s SET %s WHERE %s%s"
-                .formatted(destination(), cells, finding(rows, old), guard),
-            guard.isEmpty() ? Kind.ONE_ROW : Kind.GUARDED_UPDATE));
+            "UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, old)),
+            Kind.ONE_ROW));
   }
 
   private String destination() {
@@ -394,9 +367,6 @@ final class TargetTable {
       if (heldCharacters > HELD_CHARACTERS_MAX) {
         throw cannotDelete();
       }
-    } else if (rows == 0 && step.kind() == Kind.GUARDED_UPDATE) {
-      throw new SQLException(
-          "A row to update is missing, or others refer to its old value, so the table is filled again.");
     } else if (rows == 0) {
       throw new SQLException(
           "The table lacks a row that the sink has written, and is filled again.");
