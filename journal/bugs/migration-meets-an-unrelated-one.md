@@ -9,4 +9,4 @@
 **Not fixed.** Nothing is lost, and the guide tells clients to retry on `40001`. Numbers for each table would mend it, but change the rules of logged commands. That was not tried.
 
 **Test.** `migration_meets_an_unrelated_one`, which is expected to fail.
-The connectors' tests share a cluster, and wrongly took it that such a commit is never refused. Their helper now sends a whole transaction again after just this error, as a client must. No assertion has changed.
+The connectors' tests share a cluster, and wrongly took it that such a commit is never refused. Their helper now sends a whole transaction again after just this error, as a client must. No assertion has changed. A reviewer (a model) checked that, and found one more such transaction. The helper would also hide a rare such error that a transaction caused itself, which the control of the script would not.

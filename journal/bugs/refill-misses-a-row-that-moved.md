@@ -11,3 +11,4 @@
 **Test.** `testing/known-issues/fixed/test_refill_misses_a_row_that_moved.py`. It failed without the fix. No tester has tried the fix.
 
 **Cost.** One more statement and a count for each refill, and a lock on each row that it would change anyway. It was not measured.
+By reading, a refill now fails where row security lets the sink delete a row that is gone, but not update it, since the lock passes over such a row. Locking only the rows that change would miss a moved row that must go.

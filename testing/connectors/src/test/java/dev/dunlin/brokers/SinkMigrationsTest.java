@@ -348,7 +348,8 @@ class SinkMigrationsTest {
       hook.isDown = true;
       pair.here("INSERT INTO @ VALUES (1, 900, 10)");
       pair.awaitSink("@_w", "stalled", "503");
-      pair.here("UPDATE @ SET x = n; ALTER TABLE @ DROP n; ALTER TABLE @ RENAME x TO n");
+      pair.here(
+          "BEGIN; UPDATE @ SET x = n; ALTER TABLE @ DROP n; ALTER TABLE @ RENAME x TO n; COMMIT");
       pair.awaitSink("@_w", "stalled", "another column%accept_gap");
     } finally {
       pair.here("DROP TABLE @ CASCADE");
