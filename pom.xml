@@ -24,6 +24,8 @@
     <module>cluster/tree</module>
     <module>engine</module>
     <module>client</module>
+    <module>server/rows</module>
+    <module>server/connect</module>
     <module>server/serve</module>
     <module>server/node</module>
     <module>server/backup</module>
@@ -130,6 +132,16 @@
       <dependency>
         <groupId>dev.dunlin</groupId>
         <artifactId>dunlin-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dunlin</groupId>
+        <artifactId>dunlin-rows</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.dunlin</groupId>
+        <artifactId>dunlin-connect</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -102,3 +102,18 @@ Words with one meaning were replaced in every identifier, comment and page of th
 | `segment.StateTree` | `LsmTree` |
 | `serve.copy.Cells` | `TextCells` |
 | `sql.inspect.Cells` | `CatalogCells` |
+
+## Packages
+
+The redesign that lets three replicas run a shard needs the shard as its unit, so `engine` was split by what replicas must agree on. The connectors left `server/serve` at the same time. No behaviour changed.
+
+| old | new |
+|---|---|
+| `engine.message`, `engine.rules`, `engine.shard` | `engine.machine.protocol`, `.catalog`, `.shard` |
+| `engine.epoch`, `engine.resident`, `engine.shadow` | the same names under `engine.replica` |
+| `engine.build` | `engine.control` |
+| `engine.hosting` | `engine.gateway.hosting` |
+| `serve.kafka`, `sink`, `subscription`, `upstream`, `registry` | the module `server/connect` |
+| `serve.json`, `wire`, `transaction`, `room` | the module `server/rows` |
+
+The sessions and the connectors imported each other. An interface in `serve` for the connectors to implement would have had to carry their status types too. What the connectors took from the sessions was small (defaults, the clock and a probe of keys), so that moved down into `server/rows` instead.

@@ -1,8 +1,8 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.core.ShardId;
-import dev.dunlin.engine.resident.LocalShards;
-import dev.dunlin.engine.shadow.MigrationReplicas;
+import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.engine.replica.shadow.MigrationReplicas;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Shard;

@@ -2,8 +2,8 @@ package dev.dunlin.engine;
 
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.resident.ResourcePressure;
+import dev.dunlin.engine.machine.protocol.Shortage;
+import dev.dunlin.engine.replica.resident.ResourcePressure;
 import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.membership.Fitness;
 import dev.dunlin.membership.MembershipThread;

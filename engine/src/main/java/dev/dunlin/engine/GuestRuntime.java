@@ -10,9 +10,9 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Gateway;
-import dev.dunlin.engine.hosting.HostedCluster;
-import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.resident.LocalShards;
+import dev.dunlin.engine.gateway.hosting.HostedCluster;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.replica.resident.LocalShards;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 

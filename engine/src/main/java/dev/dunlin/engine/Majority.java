@@ -2,7 +2,7 @@ package dev.dunlin.engine;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.gateway.Cluster;
-import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.function.BooleanSupplier;

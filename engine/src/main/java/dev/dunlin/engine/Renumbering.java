@@ -1,9 +1,9 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.epoch.Epochs;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.replica.epoch.Epochs;
 import dev.dunlin.overlay.Descent;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Roster;

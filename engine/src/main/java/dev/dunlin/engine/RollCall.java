@@ -3,7 +3,7 @@ package dev.dunlin.engine;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
-import dev.dunlin.engine.epoch.Sizing;
+import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.overlay.Member;
 import java.util.HashSet;
 import java.util.List;

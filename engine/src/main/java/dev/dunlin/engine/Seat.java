@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;

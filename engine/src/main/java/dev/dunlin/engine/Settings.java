@@ -2,7 +2,7 @@ package dev.dunlin.engine;
 
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.api.Lifetimes;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.log.Limits;
 
 /**

@@ -1,7 +1,7 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.core.Loop;
-import dev.dunlin.engine.epoch.Straggling;
+import dev.dunlin.engine.replica.epoch.Straggling;
 import dev.dunlin.overlay.Shard;
 import java.util.Comparator;
 import java.util.List;

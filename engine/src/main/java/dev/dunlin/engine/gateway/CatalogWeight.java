@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;

@@ -9,7 +9,7 @@ import dev.dunlin.core.Folding;
 import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
-import dev.dunlin.engine.message.Replaces;
+import dev.dunlin.engine.machine.protocol.Replaces;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;

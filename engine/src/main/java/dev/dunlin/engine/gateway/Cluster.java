@@ -2,11 +2,11 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.engine.message.ClusterTime;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.protocol.ClusterTime;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.machine.protocol.Shortage;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

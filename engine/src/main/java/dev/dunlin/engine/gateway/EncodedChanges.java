@@ -4,7 +4,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.LazyBatch;
 import dev.dunlin.core.WireReader;
-import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.machine.protocol.Tagged;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.operators.ErrorCount;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Relation;

@@ -5,7 +5,7 @@ import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
-import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.engine.message.Question;
-import dev.dunlin.engine.rules.EpochCatalog;
-import dev.dunlin.engine.rules.LastRows;
-import dev.dunlin.engine.rules.ViewChange;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.LastRows;
+import dev.dunlin.engine.machine.catalog.ViewChange;
+import dev.dunlin.engine.machine.protocol.Question;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.util.Collections;

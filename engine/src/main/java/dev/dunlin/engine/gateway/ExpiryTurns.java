@@ -1,8 +1,8 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Horizons;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.Horizons;
 import dev.dunlin.plan.StagingTable;
 import java.util.Collections;
 import java.util.List;

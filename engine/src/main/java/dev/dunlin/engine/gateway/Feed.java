@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.engine.message.FeedExchangeMessages;
-import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.machine.protocol.FeedExchangeMessages;
+import dev.dunlin.engine.machine.protocol.Tagged;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.message.Question.OldUses;
+import dev.dunlin.engine.machine.protocol.Question.OldUses;
 import dev.dunlin.plan.SavedCatalog;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.message.AgreedTime;
-import dev.dunlin.engine.message.ClusterTime;
+import dev.dunlin.engine.machine.protocol.AgreedTime;
+import dev.dunlin.engine.machine.protocol.ClusterTime;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;

@@ -2,7 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.api.NodeStatus;
-import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.overlay.Roster;

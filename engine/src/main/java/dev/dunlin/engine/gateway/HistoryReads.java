@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.engine.message.ChangeRange;
-import dev.dunlin.engine.message.Question;
-import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.machine.protocol.ChangeRange;
+import dev.dunlin.engine.machine.protocol.Question;
+import dev.dunlin.engine.machine.protocol.Tagged;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.Arc;
-import dev.dunlin.engine.message.ChangeRange;
+import dev.dunlin.engine.machine.protocol.ChangeRange;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.NavigableSet;

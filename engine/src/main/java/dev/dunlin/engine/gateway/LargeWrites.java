@@ -10,7 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Database.Saved;
 import dev.dunlin.engine.api.Database.Staging;
 import dev.dunlin.engine.api.NodeStatus;
-import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;

@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.core.meter.StatementMeter;
-import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.machine.protocol.Tagged;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

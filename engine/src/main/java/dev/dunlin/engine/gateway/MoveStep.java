@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Hashing;
-import dev.dunlin.engine.message.Tagged;
+import dev.dunlin.engine.machine.protocol.Tagged;
 import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Suspension;
-import dev.dunlin.engine.message.BuildOrder;
+import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;

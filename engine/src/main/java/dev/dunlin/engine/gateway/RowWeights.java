@@ -1,6 +1,6 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.engine.message.Outcome;
+import dev.dunlin.engine.machine.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** What trials have found each row of a write to weigh on its shard. For the event loop. */

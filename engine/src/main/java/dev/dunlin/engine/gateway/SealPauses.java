@@ -2,8 +2,8 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.PartialVersions;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.SealPause;
 import dev.dunlin.plan.StagedName;

@@ -10,7 +10,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Spool;
-import dev.dunlin.engine.rules.PartialVersions;
+import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayDeque;

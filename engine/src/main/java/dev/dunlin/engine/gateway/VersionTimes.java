@@ -2,9 +2,9 @@ package dev.dunlin.engine.gateway;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
-import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.Horizons;
-import dev.dunlin.engine.rules.VersionClock;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.Horizons;
+import dev.dunlin.engine.machine.catalog.VersionClock;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;

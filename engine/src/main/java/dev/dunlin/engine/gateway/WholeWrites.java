@@ -8,7 +8,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.engine.rules.PartialVersions;
+import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Memory;
-import dev.dunlin.engine.message.Shortage;
+import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.plan.Violations;
 
 /** What a client is told of a write for which there is no room. */

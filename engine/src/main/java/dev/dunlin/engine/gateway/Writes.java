@@ -3,10 +3,10 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.meter.RequestMemory;
-import dev.dunlin.engine.epoch.Sizing;
-import dev.dunlin.engine.message.Message;
-import dev.dunlin.engine.message.Shortage;
-import dev.dunlin.engine.rules.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.machine.protocol.Shortage;
+import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Collections;

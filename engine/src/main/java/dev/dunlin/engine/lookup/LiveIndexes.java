@@ -1,7 +1,7 @@
 package dev.dunlin.engine.lookup;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.engine.rules.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.operators.rewrite.Chain;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;

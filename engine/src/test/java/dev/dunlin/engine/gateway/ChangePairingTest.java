@@ -10,7 +10,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
-import dev.dunlin.engine.message.Replaces;
+import dev.dunlin.engine.machine.protocol.Replaces;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;

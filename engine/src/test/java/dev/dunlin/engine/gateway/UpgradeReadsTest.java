@@ -4,7 +4,7 @@ import static dev.dunlin.engine.gateway.LoneGateway.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
-import dev.dunlin.engine.message.Command;
+import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Query;

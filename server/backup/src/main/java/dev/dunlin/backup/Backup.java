@@ -7,7 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Backups;
-import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SavedCatalog;
 import java.security.SecureRandom;

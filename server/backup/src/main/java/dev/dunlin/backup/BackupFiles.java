@@ -7,7 +7,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.SavedCatalog;
 import java.security.MessageDigest;

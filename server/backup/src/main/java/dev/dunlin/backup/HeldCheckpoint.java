@@ -5,7 +5,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Backups;
-import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.serve.direct.BackupCall;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.dunlin.backup;
 
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.serve.direct.BackupCall;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Lifetimes;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.node.Address;
 import dev.dunlin.node.NodeOptions;
 import dev.dunlin.node.RunningNode;

@@ -39,6 +39,8 @@ class ArchitectureTest {
           "engine",
           "sql",
           "client",
+          "rows",
+          "connect",
           "serve",
           "node",
           "backup",

@@ -2,8 +2,8 @@ package dev.dunlin.node;
 
 import dev.dunlin.checkpoint.StoredRows;
 import dev.dunlin.core.disk.Disk;
-import dev.dunlin.engine.rules.CatalogHistory;
-import dev.dunlin.engine.rules.MisnumberedTables;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.MisnumberedTables;
 import dev.dunlin.membership.Membership;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,8 @@
 package dev.dunlin.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.dunlin.connect.kafka.ConnectorHost;
+import dev.dunlin.connect.sink.WebhookHistory;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
@@ -9,10 +11,8 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
-import dev.dunlin.serve.kafka.ConnectorHost;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
-import dev.dunlin.serve.sink.WebhookHistory;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;

@@ -11,7 +11,7 @@ import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.connect.ConnectorTables;
-import dev.dunlin.serve.room.Turns;
+import dev.dunlin.rows.room.Turns;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 

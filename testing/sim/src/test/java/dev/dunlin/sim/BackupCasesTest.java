@@ -17,7 +17,7 @@ import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Ticket;
-import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;

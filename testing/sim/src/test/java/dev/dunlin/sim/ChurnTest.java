@@ -3,7 +3,7 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.api.ViewState;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.sim.client.Workload;

@@ -7,7 +7,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.log.Limits;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Delay;

@@ -9,7 +9,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.ViewState;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
 import java.time.LocalDate;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.plan.Relation;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;

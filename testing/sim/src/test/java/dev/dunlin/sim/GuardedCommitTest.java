@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.engine.machine.catalog.DraftCatalog;
 import dev.dunlin.plan.CommitScope;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;

@@ -9,7 +9,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.message.Message;
+import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Relation;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.CatalogVersion;
-import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.DraftCatalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sql.Statement;

@@ -12,7 +12,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Query;
 import dev.dunlin.sim.world.Machine;

@@ -11,7 +11,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.message.Routes;
+import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Checker;

@@ -7,7 +7,7 @@ import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;

@@ -25,7 +25,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.testkit.Mutations;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;

@@ -11,7 +11,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Memory;
-import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.serve.ClientServer;
 import dev.dunlin.sql.Binder;

@@ -1,7 +1,7 @@
 package dev.dunlin.node.postgres;
 
 import dev.dunlin.core.SqlState;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.testkit.RandomHistory;
 import dev.dunlin.testkit.Step;

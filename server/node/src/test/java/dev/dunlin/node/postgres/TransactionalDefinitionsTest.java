@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;

@@ -2,6 +2,7 @@ package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.rows.transaction.Fingerprint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,20 @@ public final class CopyInput {
   public interface Source {
     /** The next piece, or null after the last. */
     byte @Nullable [] next() throws IOException;
+
+    /**
+     * The data of a source, which is hashed as it is read. How it is cut into pieces does not
+     * matter.
+     */
+    static Source hashing(Source data, Fingerprint fingerprint) {
+      return () -> {
+        byte[] piece = data.next();
+        if (piece != null) {
+          fingerprint.add(piece);
+        }
+        return piece;
+      };
+    }
   }
 
   private final Source source;

@@ -6,7 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.time.ZoneId;

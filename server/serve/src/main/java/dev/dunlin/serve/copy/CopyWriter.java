@@ -3,7 +3,7 @@ package dev.dunlin.serve.copy;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.TextFormat;
-import dev.dunlin.serve.wire.Backend;
+import dev.dunlin.rows.wire.Backend;
 import dev.dunlin.sql.Statement;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -5,7 +5,7 @@ import static dev.dunlin.serve.copy.CopyInput.badFormat;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;

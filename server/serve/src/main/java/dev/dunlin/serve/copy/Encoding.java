@@ -2,7 +2,7 @@ package dev.dunlin.serve.copy;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.wire.Utf8;
+import dev.dunlin.rows.wire.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;

@@ -3,7 +3,7 @@ package dev.dunlin.serve.copy;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.Arrays;

@@ -4,7 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.value.PlainText;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.direct;
 
+import dev.dunlin.connect.kafka.Progress;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
@@ -8,9 +9,8 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
-import dev.dunlin.engine.message.BackupBlock;
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.plan.SavedCatalog;
-import dev.dunlin.serve.kafka.Progress;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;

@@ -2,7 +2,7 @@ package dev.dunlin.serve.http;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package dev.dunlin.serve.http;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.rows.room.ClientMemory;
+import dev.dunlin.rows.transaction.Fingerprint;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.NamedRows;
 import dev.dunlin.serve.copy.PartialRule;
 import dev.dunlin.serve.copy.RowLoader;
-import dev.dunlin.serve.room.ClientMemory;
 import dev.dunlin.serve.session.FailedRepeat;
-import dev.dunlin.serve.session.Fingerprint;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.TableFeed;
 import dev.dunlin.sql.Statement;
@@ -37,7 +37,7 @@ final class RowsEndpoint {
     Fingerprint request = new Fingerprint().add(rule.name());
     // Whether the request has a name shows only in its session, which takes the other parameters.
     AtomicBoolean isNamed = new AtomicBoolean();
-    CopyInput.Source hashed = request.over(exchange::nextPiece);
+    CopyInput.Source hashed = CopyInput.Source.hashing(exchange::nextPiece, request);
     CopyInput input = new CopyInput(() -> isNamed.get() ? hashed.next() : exchange.nextPiece());
     NamedRows rows = rowsOf(exchange, input, parameters, request);
     try (ClientMemory.Share memory = sessions.memory().open("this request");

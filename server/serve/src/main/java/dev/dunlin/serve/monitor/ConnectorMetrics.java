@@ -1,12 +1,12 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.connect.kafka.PartOwners;
+import dev.dunlin.connect.kafka.PartStatus;
+import dev.dunlin.connect.kafka.Progress;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
-import dev.dunlin.serve.kafka.PartOwners;
-import dev.dunlin.serve.kafka.PartStatus;
-import dev.dunlin.serve.kafka.Progress;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;

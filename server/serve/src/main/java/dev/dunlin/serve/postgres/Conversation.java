@@ -1,16 +1,16 @@
 package dev.dunlin.serve.postgres;
 
 import dev.dunlin.core.SqlException;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
+import dev.dunlin.rows.wire.Backend;
+import dev.dunlin.rows.wire.FatalException;
+import dev.dunlin.rows.wire.Frontend;
+import dev.dunlin.rows.wire.Message;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Command;
 import dev.dunlin.serve.session.Portal;
 import dev.dunlin.serve.session.Session;
 import dev.dunlin.serve.session.SimpleQuery;
-import dev.dunlin.serve.wire.Backend;
-import dev.dunlin.serve.wire.FatalException;
-import dev.dunlin.serve.wire.Frontend;
-import dev.dunlin.serve.wire.Message;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

@@ -2,13 +2,13 @@ package dev.dunlin.serve.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.dunlin.rows.wire.Backend;
+import dev.dunlin.rows.wire.Frontend;
+import dev.dunlin.rows.wire.Message;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.ScramExchange;
-import dev.dunlin.serve.wire.Backend;
-import dev.dunlin.serve.wire.Frontend;
-import dev.dunlin.serve.wire.Message;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.room.FilterMemory;
+import dev.dunlin.rows.room.FilterMemory;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,12 +7,12 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.rows.room.ClientMemory;
+import dev.dunlin.rows.wire.FatalException;
+import dev.dunlin.rows.wire.Message;
 import dev.dunlin.serve.copy.CopyInput;
 import dev.dunlin.serve.copy.CopyLoader;
 import dev.dunlin.serve.copy.CopyWriter;
-import dev.dunlin.serve.room.ClientMemory;
-import dev.dunlin.serve.wire.FatalException;
-import dev.dunlin.serve.wire.Message;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -33,7 +33,7 @@ record Copies(Session session, ClientMemory memory, Writes writes) {
       Versions versions = session.versions();
       CopyInput.Source data =
           versions.nextWriteId().isPresent()
-              ? versions.request().over(this::nextPiece)
+              ? CopyInput.Source.hashing(this::nextPiece, versions.request())
               : this::nextPiece;
       loader.takeFewerColumnsIf(() -> NameUse.of(session, name -> name).isUsed());
       Batch rows = loader.load(new CopyInput(data), share);

@@ -5,6 +5,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.rows.transaction.Fingerprint;
 import java.nio.ByteBuffer;
 import java.util.List;
 

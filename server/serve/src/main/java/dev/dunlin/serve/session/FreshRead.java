@@ -1,6 +1,6 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.serve.wire.Frontend;
+import dev.dunlin.rows.wire.Frontend;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.engine.machine.catalog.DraftCatalog;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;

@@ -5,7 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;

@@ -4,7 +4,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.serve.transaction.CommitRecord;
+import dev.dunlin.rows.transaction.CommitRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;

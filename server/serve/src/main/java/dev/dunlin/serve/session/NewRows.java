@@ -6,6 +6,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.rows.transaction.NewUuids;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;

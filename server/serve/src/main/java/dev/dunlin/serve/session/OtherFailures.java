@@ -2,6 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.rows.transaction.Fingerprint;
 import dev.dunlin.sql.ParsedStatement;
 import java.util.LinkedHashMap;
 import java.util.Map;

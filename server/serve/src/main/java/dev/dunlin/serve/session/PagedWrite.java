@@ -9,7 +9,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Pages;
 import dev.dunlin.engine.api.Spool;
-import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Shard;
@@ -22,6 +22,7 @@ import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.TextGrowth;
+import dev.dunlin.rows.transaction.KeyProbe;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;
 import java.util.List;
@@ -168,7 +169,7 @@ final class PagedWrite {
   private void probePages(Optional<Database.Staging> holder) throws IOException {
     Database database = writes.session().database();
     forEachPage((found, _) -> {
-      var _ = Writes.outcome(HeldRows.probe(database, write.table(), found.rows(), holder));
+      var _ = Writes.outcome(KeyProbe.of(database, write.table(), found.rows(), holder));
     });
   }
 

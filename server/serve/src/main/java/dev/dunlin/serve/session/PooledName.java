@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.rows.transaction.Fingerprint;
 import dev.dunlin.sql.Statement;
 import java.net.URLDecoder;
 import java.net.URLEncoder;

@@ -2,7 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.meter.Meter;
-import dev.dunlin.engine.shard.TrialMeter;
+import dev.dunlin.engine.machine.shard.TrialMeter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.OpenEnded;

@@ -1,16 +1,17 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.connect.kafka.PartOwners;
+import dev.dunlin.connect.kafka.Progress;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.engine.machine.catalog.DraftCatalog;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
@@ -21,8 +22,8 @@ import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.connect.Connectors;
-import dev.dunlin.serve.kafka.PartOwners;
-import dev.dunlin.serve.kafka.Progress;
+import dev.dunlin.rows.transaction.Clocks;
+import dev.dunlin.rows.transaction.NewUuids;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Costs;
 import dev.dunlin.serve.system.Backends;
@@ -36,10 +37,8 @@ import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Statement;
 import dev.dunlin.sql.inspect.SystemCatalog;
 import dev.dunlin.sql.query.SearchPath;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -470,7 +469,7 @@ final class SessionContext implements BindContext, Catalog {
     if (name.equals("set_config") && arguments.size() == 3) {
       return Optional.of(keptSetting(arguments));
     }
-    returningReadsTime |= arguments.isEmpty() && ofTheMoment(name, Instant.EPOCH) != null;
+    returningReadsTime |= arguments.isEmpty() && Clocks.ofTheMoment(name, Instant.EPOCH) != null;
     return arguments.isEmpty() ? Optional.ofNullable(constant(name)) : Optional.empty();
   }
 
@@ -486,15 +485,10 @@ final class SessionContext implements BindContext, Catalog {
 
       case "statement_timestamp" -> {
         statementStart = statementStart == null ? Clocks.now(session.database()) : statementStart;
-        yield time(statementStart);
+        yield Clocks.literal(statementStart);
       }
-      default -> ofTheMoment(name, session.transaction().start());
+      default -> Clocks.ofTheMoment(name, session.transaction().start());
     };
-  }
-
-  /** What a function gives at a time, if it is one that tells the time. */
-  static @Nullable Expr ofTheMoment(String name, Instant now) {
-    return TimeBounds.call(name, time(now)).orElse(null);
   }
 
   /**
@@ -534,12 +528,6 @@ final class SessionContext implements BindContext, Catalog {
 
   private static Expr text(@Nullable String value) {
     return new Expr.Literal(Type.TEXT, value);
-  }
-
-  private static Expr time(Instant instant) {
-    Duration sinceEpoch = Duration.between(Instant.EPOCH, instant);
-    return new Expr.Literal(
-        Type.TIMESTAMPTZ, sinceEpoch.dividedBy(ChronoUnit.MICROS.getDuration()));
   }
 
   private List<Progress> connectorProgress() {

@@ -2,7 +2,7 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.room.Turns;
+import dev.dunlin.rows.room.Turns;
 import java.util.function.Supplier;
 
 /** Meters what a statement computes on its session's own thread, and stops it at a cancel. */

@@ -4,7 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Zones;
-import dev.dunlin.serve.wire.Utf8;
+import dev.dunlin.rows.wire.Utf8;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Zones;
-import dev.dunlin.serve.wire.Backend;
+import dev.dunlin.rows.wire.Backend;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.EnumMap;

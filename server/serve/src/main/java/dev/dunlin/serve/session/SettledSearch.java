@@ -16,6 +16,7 @@ import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.User;
+import dev.dunlin.rows.transaction.KeyProbe;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +59,7 @@ record SettledSearch(Session session, Query query) {
               var _ =
                   session
                       .waiter()
-                      .await(HeldRows.probe(session.database(), table, keys, Optional.empty()));
+                      .await(KeyProbe.of(session.database(), table, keys, Optional.empty()));
             },
             read)
         .rows();

@@ -4,7 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Violations;
-import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.rows.wire.Formats;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Statement;
 import java.io.IOException;

@@ -11,6 +11,7 @@ import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.ReceiptParts;
+import dev.dunlin.rows.transaction.Fingerprint;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

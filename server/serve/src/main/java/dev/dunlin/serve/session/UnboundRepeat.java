@@ -4,7 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.serve.wire.Formats;
+import dev.dunlin.rows.wire.Formats;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.ParsedStatement;
 import dev.dunlin.sql.Statement;

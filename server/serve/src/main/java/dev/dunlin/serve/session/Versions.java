@@ -5,6 +5,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.RelCodec;
+import dev.dunlin.rows.transaction.Fingerprint;
 import dev.dunlin.sql.Statement;
 import java.math.BigInteger;
 import java.util.List;

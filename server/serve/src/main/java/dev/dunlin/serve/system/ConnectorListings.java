@@ -1,10 +1,10 @@
 package dev.dunlin.serve.system;
 
+import dev.dunlin.connect.kafka.PartStatus;
+import dev.dunlin.connect.kafka.Progress;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
-import dev.dunlin.serve.kafka.PartStatus;
-import dev.dunlin.serve.kafka.Progress;
 import dev.dunlin.sql.BindContext;
 import java.util.List;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Field;
 import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.SqlFunction;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.Sort;

@@ -12,7 +12,7 @@ import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.User;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.Sort;

@@ -6,7 +6,7 @@ import static dev.dunlin.serve.system.Describing.OWNER_OID;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.syntax.Names;
 import java.time.ZoneId;
 import java.util.Arrays;

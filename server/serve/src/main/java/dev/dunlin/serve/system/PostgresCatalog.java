@@ -6,7 +6,7 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
-import dev.dunlin.serve.transaction.MappedCatalog;
+import dev.dunlin.rows.transaction.MappedCatalog;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.PortableSql;
 import dev.dunlin.sql.inspect.CatalogCells;

@@ -2,7 +2,7 @@ package dev.dunlin.serve.system;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.inspect.CatalogCells;
 import dev.dunlin.sql.inspect.SystemCatalog.Reference;
 import dev.dunlin.sql.syntax.Errors;

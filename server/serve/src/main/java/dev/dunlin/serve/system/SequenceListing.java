@@ -14,7 +14,7 @@ import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.wire.PgType;
+import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.BindContext;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,8 +5,8 @@ import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
+import dev.dunlin.rows.transaction.MappedCatalog;
 import dev.dunlin.serve.login.Principal;
-import dev.dunlin.serve.transaction.MappedCatalog;
 import java.util.Optional;
 
 /** The relations that a user is told of: those that it owns, or has a privilege on. */

@@ -2,13 +2,12 @@ package dev.dunlin.serve.login;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.engine.rules.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.AccessChanges;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
-import dev.dunlin.serve.room.Seats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

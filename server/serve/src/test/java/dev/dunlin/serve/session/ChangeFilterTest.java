@@ -17,7 +17,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

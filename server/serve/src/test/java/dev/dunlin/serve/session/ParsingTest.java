@@ -3,7 +3,7 @@ package dev.dunlin.serve.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.serve.room.ClientMemory;
+import dev.dunlin.rows.room.ClientMemory;
 import org.junit.jupiter.api.Test;
 
 class ParsingTest {

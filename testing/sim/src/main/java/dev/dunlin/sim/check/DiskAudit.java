@@ -2,8 +2,8 @@ package dev.dunlin.sim.check;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.WriteId;
-import dev.dunlin.engine.message.Command;
-import dev.dunlin.engine.message.RoutedRows;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.RoutedRows;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.sim.world.Drive;
 import java.nio.ByteBuffer;

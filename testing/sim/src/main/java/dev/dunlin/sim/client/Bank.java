@@ -6,7 +6,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.shard.Conflicts;
+import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;

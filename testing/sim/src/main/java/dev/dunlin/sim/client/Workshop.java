@@ -5,7 +5,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.rules.DraftCatalog;
+import dev.dunlin.engine.machine.catalog.DraftCatalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;

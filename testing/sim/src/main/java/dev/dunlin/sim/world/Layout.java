@@ -3,7 +3,7 @@ package dev.dunlin.sim.world;
 import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Lifetimes;
-import dev.dunlin.engine.build.BuildSettings;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.log.Limits;
 import dev.dunlin.segment.MergePolicy;
 import dev.dunlin.segment.SegmentSettings;

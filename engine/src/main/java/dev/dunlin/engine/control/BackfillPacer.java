@@ -1,0 +1,265 @@
+package dev.dunlin.engine.control;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.Plan;
+import dev.dunlin.dataflow.Scan;
+import dev.dunlin.dataflow.Survey;
+import dev.dunlin.engine.machine.protocol.BuildOrder;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the steps of all scans. Only one step is under way at a time, so at most every other
+ * epoch has one, and fewer when epochs queue up. A step doubles while its epoch takes little longer
+ * than the one before it, and halves when it takes much longer. It also stays so small that its
+ * rows take a fraction of what a pass may hold.
+ */
+final class BackfillPacer {
+  private static final long EXTRA_MILLIS_MIN = 25;
+  private static final long EXTRA_MILLIS_MAX = 100;
+
+  /** A step may make its epoch longer by this share of an ordinary one, within those limits. */
+  private static final double EXTRA_SHARE = 0.25;
+
+  private static final double SCALE_MIN = 1.0 / 4;
+  private static final double SCALE_MAX = 16;
+
+  /** Nothing says beforehand what a view's expressions cost, so its first step is a small one. */
+  private static final double FIRST_SCALE = 1.0 / 16;
+
+  /** Nothing says beforehand how many pairs a row makes in a join that multiplies. */
+  private static final double AMPLIFIED_SCALE_MIN = 1.0 / 1024;
+
+  /** A step may come to nothing, if one build takes another's place meanwhile. */
+  private static final int GOVERNS_WITHIN_EPOCHS = 3;
+
+  /** A build goes on slowly even if the live views alone keep memory tight. */
+  private static final long TIGHT_GAP_MILLIS = 1_000;
+
+  /** A step is to fill about this share of what a pass may hold, at most. */
+  private static final double LOAD_MAX = 1.0 / 3;
+
+  private static final double GROWTH_MAX = 8;
+
+  /** Each flood of a build makes its steps so many times smaller. */
+  private static final double SHRINKING = 3;
+
+  /** How much of what earlier steps have cost still counts after the next. */
+  private static final double KEPT_PART = 0.75;
+
+  /** Nothing says beforehand how wide a table's rows are, or how many views take each. */
+  private static final double FIRST_ROWS = 32;
+
+  /**
+   * A new build makes the steps of its scan start small again. After so many such restarts in quick
+   * succession, the next ones only cap the steps, or a stream of query changes would let no build
+   * end.
+   */
+  private static final int RESTARTS_MAX = 2;
+
+  /** So many steps with no new build end a succession. */
+  private static final int CALM_STEPS = 8;
+
+  private final BuildSettings settings;
+  private final Loop clock;
+
+  /** When each unfinished epoch was known to be closed. */
+  private final Deque<Long> closedAtMillis = new ArrayDeque<>();
+
+  private long closed;
+  private long finished;
+  private double ordinaryMillis;
+  private double scale = 1;
+
+  /** A further bound on the scans of joins that multiply, which need not slow down the others. */
+  private double amplifiedScale = SCALE_MAX;
+
+  /** Some steps are long however small they are, so they do not shrink for ever. */
+  private double scaleMin = SCALE_MIN;
+
+  /** The most rows of a shard that the next step may take, going by their bytes. */
+  private double rowsMax = Double.POSITIVE_INFINITY;
+
+  private double lastRows;
+  private double weighedRows;
+  private double weighedLoad;
+  private long weighedEpoch;
+  private int floods;
+  private int restarts;
+  private long calmSteps;
+
+  /** The last plan that was found to lack a logged step. */
+  private @Nullable Plan unmoved;
+
+  private Map<Integer, Long> ends = Map.of();
+  private List<BuildOrder.Move> unapplied = List.of();
+
+  /** The epoch of the last step, once that is known. */
+  private long stepEpoch;
+
+  private long loggedAfter;
+  private long loggedAtMillis;
+
+  BackfillPacer(BuildSettings settings, Loop clock) {
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /**
+   * To be called whenever an epoch may have closed or finished. {@code plan} governs {@code
+   * current}.
+   */
+  void observe(Plan plan, long current, long finishedNow) {
+    if (!unapplied.isEmpty() && (current > loggedAfter + GOVERNS_WITHIN_EPOCHS || hasMoved(plan))) {
+      unapplied = List.of();
+      stepEpoch = current;
+    }
+    if (closed == 0) {
+      closed = finishedNow;
+      finished = finishedNow;
+    }
+    for (; closed < Math.max(current - 1, finishedNow); closed++) {
+      closedAtMillis.add(clock.nowMillis());
+    }
+    while (finished < finishedNow) {
+      judge(++finished, clock.nowMillis() - closedAtMillis.removeFirst());
+    }
+  }
+
+  /** A step's rows stay in memory until a cut is safe, and must not crowd out live input. */
+  boolean mayStep(boolean isMemoryTight) {
+    return unapplied.isEmpty()
+        && finished >= stepEpoch
+        && (!isMemoryTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
+  }
+
+  /**
+   * Takes how often a build under way has had to start over. After the first time, a scan starts
+   * with one row, and only the smallest moves. A join then has all of its small side before the
+   * large one comes, so that no row brings millions of others.
+   */
+  void setFloods(int count) {
+    floods = count;
+  }
+
+  /** Takes what the last step has cost some shards. */
+  void weigh(List<Survey.ScanStep> steps) {
+    steps.stream()
+        .filter(step -> step.epoch() > weighedEpoch)
+        .max(Comparator.comparingDouble(Survey.ScanStep::load))
+        .ifPresent(step -> {
+          weighedEpoch = step.epoch();
+          // One step may have had few rows on this node by chance, and a few say little about many.
+          weighedRows = KEPT_PART * weighedRows + lastRows;
+          weighedLoad = KEPT_PART * weighedLoad + step.load();
+          double fitting =
+              weighedLoad > 0 ? weighedRows * LOAD_MAX / weighedLoad : Double.MAX_VALUE;
+          double grown = GROWTH_MAX * Math.max(1, lastRows);
+          rowsMax = Math.max(1, Math.min(fitting / Math.pow(SHRINKING, floods), grown));
+        });
+  }
+
+  /** The next step. {@code tableRows} are those of one shard. */
+  List<BuildOrder.Move> step(List<Scan> all, Map<RelationId, Long> tableRows) {
+    List<Scan> scans =
+        floods > 0
+            ? all.stream().min(Comparator.comparingLong(scan -> rowsOf(scan, tableRows))).stream()
+                .toList()
+            : all;
+    boolean amplified = scans.stream().anyMatch(Scan::amplified);
+    List<Scan> joined =
+        scans.stream().filter(scan -> scan.end() > ends.getOrDefault(scan.operator(), 0L)).toList();
+    calmSteps = joined.isEmpty() ? calmSteps + 1 : 0;
+    restarts =
+        scans.isEmpty() || calmSteps >= CALM_STEPS
+            ? 0
+            : Math.min(restarts + (joined.isEmpty() ? 0 : 1), RESTARTS_MAX + 1);
+    boolean isCrowded = restarts > RESTARTS_MAX && floods == 0;
+    for (Scan scan : joined) {
+      if (scan.amplified()) {
+        amplifiedScale = AMPLIFIED_SCALE_MIN;
+      }
+      if (isCrowded) {
+        // A view over a small table takes that many rows with no first step either.
+        scale = Math.min(scale, 1);
+      } else {
+        scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
+        scaleMin = FIRST_SCALE;
+        rowsMax = floods > 0 ? 1 : Math.min(rowsMax, FIRST_ROWS);
+        weighedRows = 0;
+        weighedLoad = 0;
+      }
+    }
+    scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
+    scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
+    ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
+    lastRows = 0;
+    unapplied = scans.stream().map(scan -> move(scan, rowsOf(scan, tableRows))).toList();
+    if (scans.isEmpty()) {
+      scale = 1;
+      rowsMax = Double.POSITIVE_INFINITY;
+    } else {
+      loggedAfter = closed;
+      loggedAtMillis = clock.nowMillis();
+    }
+    return unapplied;
+  }
+
+  private static long rowsOf(Scan scan, Map<RelationId, Long> tableRows) {
+    return scan.tables().stream()
+        .mapToLong(table -> tableRows.getOrDefault(table, 0L))
+        .reduce(1, Math::max);
+  }
+
+  private BuildOrder.Move move(Scan scan, long rows) {
+    double share =
+        Math.min(
+            rowsMax / (double) rows,
+            settings.slices() > 1
+                ? 1.0 / settings.slices()
+                : (scan.amplified() ? Math.min(scale, amplifiedScale) : scale)
+                    * (double) settings.sliceRows()
+                    / (double) rows);
+    lastRows = Math.max(lastRows, Math.min(share, 1) * (double) rows);
+    long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
+    return new BuildOrder.Move(scan.operator(), Math.min(scan.end(), scan.cursor() + length));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A plan is the same object until it changes.
+  private boolean hasMoved(Plan plan) {
+    boolean hasMoved = plan != unmoved && plan.scans().stream().noneMatch(this::awaitsMove);
+    unmoved = hasMoved ? null : plan;
+    return hasMoved;
+  }
+
+  private boolean awaitsMove(Scan scan) {
+    return unapplied.stream()
+        .anyMatch(move -> move.operator() == scan.operator() && move.cursor() > scan.cursor());
+  }
+
+  private void judge(long epoch, long millis) {
+    if (epoch == stepEpoch - 1) {
+      ordinaryMillis = ordinaryMillis == 0 ? millis : (ordinaryMillis + millis) / 2;
+    } else if (epoch == stepEpoch) {
+      double extraMax =
+          Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
+      double extra = millis - ordinaryMillis;
+
+      scale = adjusted(scale, extra / extraMax);
+      amplifiedScale =
+          Math.clamp(adjusted(amplifiedScale, extra / extraMax), AMPLIFIED_SCALE_MIN, SCALE_MAX);
+    }
+  }
+
+  /** {@code cost} is the time that a step has added, as a share of what it may add. */
+  private static double adjusted(double scale, double cost) {
+    double growth = scale < SCALE_MIN && cost <= 0.25 ? 4 : 2;
+    return scale * (cost <= 1 ? growth : cost <= 2 ? 1 : 0.5);
+  }
+}

@@ -1,2 +1,0 @@
-/** Cuts the shards' logs into epochs, with no sequencer and no clock that matters. */
-package dev.dunlin.engine.epoch;

@@ -1,0 +1,127 @@
+package dev.dunlin.engine.machine.catalog;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Index;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Migration;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.access.Schemas;
+import dev.dunlin.plan.access.User;
+import java.util.List;
+
+/**
+ * Who may make which definition. It is judged where the definition is applied, so no race with a
+ * revoke, a drop or another author gets round it.
+ */
+public final class Authorship {
+  private Authorship() {}
+
+  /** Throws an error for the client unless the user with this id may. */
+  public static void check(Definition definition, long author, CatalogVersion catalog) {
+    User user =
+        catalog
+            .access()
+            .user(author)
+            .orElseThrow(() -> Permissions.denied("for a user that was dropped"));
+    if (user.has(Power.SUPERUSER)) {
+      return;
+    }
+    Permissions permissions = new Permissions(user, catalog);
+    switch (definition) {
+      case Definition.Create(Relation.Table _, boolean _) ->
+          throw Permissions.denied("to create a table");
+      case Definition.Create(Relation index, boolean _)
+          when index.kind() == Relation.Kind.INDEX -> {
+        permissions.checkMayCreate(definition.definedName().orElseThrow());
+        permissions.checkOwns(Index.indexedName(index));
+      }
+      case Definition.Create _ ->
+          permissions.checkMayCreate(definition.definedName().orElseThrow());
+      case Definition.Replace _, Definition.ReplacePlain _ -> {
+        permissions.checkMayCreate(definition.definedName().orElseThrow());
+        definition
+            .definedName()
+            .flatMap(catalog::find)
+            .ifPresent(last -> {
+              permissions.checkOwns(last.name());
+              // Subscribers can look back across a replace, to what the last query gave.
+              permissions.check(Privilege.SELECT, last);
+              if (catalog.level().isAtLeast(Level.V6)) {
+                permissions.checkGivesNothingAway(
+                    definition instanceof Definition.Replace replace
+                        ? replace.views().getFirst()
+                        : ((Definition.ReplacePlain) definition).view());
+              }
+            });
+      }
+      case Definition.Alter _, Definition.ChangeTables _ ->
+          throw Permissions.denied("to alter a table");
+      case Definition.Migrate(Migration migration) -> {
+        if (catalog.find(migration.name()).orElse(null) instanceof Relation.Table) {
+          throw Permissions.denied("to alter a table");
+        }
+        catalog.find(migration.name()).ifPresent(view -> permissions.checkOwns(view.name()));
+        Schemas schemas = catalog.access().schemas();
+        migration
+            .newName()
+            .filter(name ->
+                catalog.level().isAtLeast(Level.V8)
+                    || !schemas.schemaOf(name).equals(schemas.schemaOf(migration.name())))
+            .ifPresent(permissions::checkMayCreate);
+      }
+      case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
+      case Definition.ChangeConnector _ -> throw deniedConnectors();
+      case Definition.Uncommitted uncommitted -> check(uncommitted.creation(), author, catalog);
+      // Each step is checked as it is applied, and only its own session knows a holder.
+      case Definition.Batch _, Definition.Prepare _, Definition.Rollback _ -> {}
+      case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
+      case Definition.ChangeAccess(AccessChange.Comment comment)
+          when !comment.subject().isSchema() ->
+          permissions.checkOwns(comment.subject().name());
+      case Definition.ChangeAccess(AccessChange change) -> {
+        if (!(change instanceof AccessChange.SetUser set
+            && !set.creates()
+            && set.name().equals(user.name())
+            && set.added().isEmpty()
+            && set.removed().isEmpty())) {
+          throw Permissions.denied("to change users or grants");
+        }
+      }
+    }
+  }
+
+  /** Only views have owners, so that one who is no longer an administrator keeps no table. */
+  static CatalogVersion withOwner(
+      Definition definition, long author, CatalogVersion before, CatalogVersion after) {
+    return definition
+        .definedName()
+        .filter(_ -> !(definition instanceof Definition.Create(Relation.Table _, boolean _)))
+        .filter(name -> before.find(name).isEmpty())
+        .map(name -> after.with(after.access().owned(name, author)))
+        .orElse(after);
+  }
+
+  /** A view that is being built is not in the catalog yet, so {@link CatalogEdit} checks that. */
+  private static void checkDrop(
+      Definition.Drop drop, Permissions permissions, CatalogVersion catalog) {
+    List<String> live =
+        drop.names().stream().filter(name -> catalog.find(name).isPresent()).toList();
+    live.forEach(permissions::checkOwns);
+    List<Relation> dropped =
+        Drops.resolve(
+            new Definition.Drop(live, drop.kind(), drop.ifExists(), drop.cascade()), catalog);
+    dropped.forEach(relation -> permissions.checkOwnsDependent(relation.name()));
+    if (!Drops.connectorsLeft(dropped, drop.cascade(), catalog).equals(catalog.connectors())) {
+      throw deniedConnectors();
+    }
+  }
+
+  private static SqlException deniedConnectors() {
+    return Permissions.denied("to change a source or sink");
+  }
+}

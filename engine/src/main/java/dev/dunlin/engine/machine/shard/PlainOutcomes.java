@@ -1,0 +1,234 @@
+package dev.dunlin.engine.machine.shard;
+
+import static dev.dunlin.engine.machine.shard.OutcomeStore.longs;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.ObjectColumn;
+import dev.dunlin.core.Type;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.machine.protocol.RoutedOutcome;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.Snapshot;
+import dev.dunlin.segment.TimeRange;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * The writes of {@linkplain WriteId dated} producers that had one piece on this shard, with the
+ * {@linkplain RoutedOutcome#usual usual outcome}. That is nearly every write of a Java client or a
+ * gateway, and on a large cluster one for each row. Each takes a few bytes: its epoch, and its
+ * offset in a <em>range</em> of one producer's sequences. The range is the key, so its rows lie
+ * together and share one copy of the name.
+ *
+ * <p>Bloom filters therefore know only ranges. To tell a new sequence with no read, it caches a
+ * bitmap of each range in use. A dated producer lasts only minutes, so those ranges are few, and
+ * lie in the newest runs. See journal/remembered-outcomes.md.
+ */
+final class PlainOutcomes implements OutcomeRows {
+  /** Epoch, producer, range, and offset. */
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.TEXT, Type.BIGINT, Type.BIGINT);
+
+  /** Part of the stored format. */
+  private static final int OFFSET_BITS = 10;
+
+  /** What a cached range takes besides its producer's name. */
+  private static final int RANGE_BYTES = 280;
+
+  /** Most repeats are retries, which come within so many epochs. */
+  private static final int RETRY_EPOCHS = 64;
+
+  private record Range(String producer, long number) {
+    static Range of(WriteId id) {
+      return new Range(id.producer(), id.sequence() >> OFFSET_BITS);
+    }
+
+    static Range at(Batch rows, int row) {
+      return new Range((String) requireNonNull(rows.column(1).cell(row)), longs(rows, 2)[row]);
+    }
+
+    long bytes() {
+      return RANGE_BYTES + (long) producer.length();
+    }
+  }
+
+  private final RowSet stored;
+  private final long cacheBytesMax;
+
+  /** The epochs of the writes that are yet to be flushed. */
+  private final Map<WriteId, Long> open = new LinkedHashMap<>();
+
+  /**
+   * The least recently used comes first. Each has a bit for every stored offset of its range. A
+   * forgotten write keeps its bit, so only a clear bit proves anything.
+   */
+  private final SequencedMap<Range, BitSet> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long cacheBytes;
+  private long lastFlushedEpoch;
+
+  PlainOutcomes(LsmTree state) {
+    stored =
+        state.open(Store.PLAIN_OUTCOMES.number(0), DeduplicationStore.LAYOUT).withoutPastVersions();
+    cacheBytesMax = state.settings().memtableBytes() / 2;
+  }
+
+  static boolean takes(WriteId id) {
+    return id.date().isPresent();
+  }
+
+  static WriteId nameOf(Batch rows, int row) {
+    Range range = Range.at(rows, row);
+    return new WriteId(range.producer(), range.number() << OFFSET_BITS | longs(rows, 3)[row]);
+  }
+
+  long bytes() {
+    return cacheBytes;
+  }
+
+  void add(WriteId id, long epoch) {
+    open.put(id, epoch);
+  }
+
+  /** The epoch in which a write was saved, if it is remembered here. */
+  OptionalLong epochOf(WriteId id) {
+    return takes(id) ? epochOf(id, bitmapsOf(List.of(id))) : OptionalLong.empty();
+  }
+
+  /** Takes from a set the writes that it has. */
+  void removeKnown(Set<WriteId> ids) {
+    Map<Range, BitSet> bitmaps = bitmapsOf(ids);
+    ids.removeIf(id -> epochOf(id, bitmaps).isPresent());
+  }
+
+  @Override
+  public Snapshot rows() {
+    return stored.latest();
+  }
+
+  @Override
+  public boolean hasOpenPieces() {
+    return !open.isEmpty();
+  }
+
+  @Override
+  public void flush(long epoch, Sweep sweep) {
+    if (!hasOpenPieces()) {
+      return;
+    }
+    BatchBuilder added = new BatchBuilder(TYPES, open.size());
+    open.forEach((id, savedIn) -> {
+      Range range = Range.of(id);
+      added.add(1, savedIn, range.producer(), range.number(), (long) offsetOf(id));
+      BitSet bitmap = cache.get(range);
+      if (bitmap != null) {
+        bitmap.set(offsetOf(id));
+      }
+    });
+    Batch rows = added.build();
+    stored.add(epoch, rows);
+    sweep.written(rows);
+    open.clear();
+    lastFlushedEpoch = epoch;
+  }
+
+  @Override
+  public void remove(long epoch, Batch rows) {
+    stored.add(epoch, rows.negate());
+  }
+
+  private OptionalLong epochOf(WriteId id, Map<Range, BitSet> bitmaps) {
+    Long unflushed = open.get(id);
+    if (unflushed != null) {
+      return OptionalLong.of(unflushed);
+    }
+    BitSet bitmap = bitmaps.get(Range.of(id));
+    if (bitmap == null || !bitmap.get(offsetOf(id))) {
+      return OptionalLong.empty();
+    }
+    OptionalLong recent = find(id, rows().within(TimeRange.since(lastFlushedEpoch - RETRY_EPOCHS)));
+    return recent.isPresent() ? recent : find(id, rows());
+  }
+
+  private static OptionalLong find(WriteId id, Snapshot among) {
+    LongStream.Builder epochs = LongStream.builder();
+    among.get(
+        keysOf(Set.of(Range.of(id))),
+        1,
+        rows -> {
+          for (int row = 0; row < rows.size(); row++) {
+            if (longs(rows, 3)[row] == offsetOf(id)) {
+              epochs.add(longs(rows, 0)[row]);
+            }
+          }
+        });
+    return epochs.build().findAny();
+  }
+
+  /** Those of the ranges of some writes, in one lookup at most. A range with no rows has none. */
+  private Map<Range, BitSet> bitmapsOf(Collection<WriteId> ids) {
+    Map<Range, BitSet> bitmaps = HashMap.newHashMap(ids.size());
+    Set<Range> missing = new LinkedHashSet<>();
+    for (WriteId id : ids) {
+      Range range = Range.of(id);
+      BitSet cached = cache.get(range);
+      if (cached == null) {
+        missing.add(range);
+      } else {
+        bitmaps.put(range, cached);
+      }
+    }
+    if (!missing.isEmpty()) {
+      bitmaps.putAll(load(missing));
+    }
+    return bitmaps;
+  }
+
+  private Map<Range, BitSet> load(Set<Range> ranges) {
+    Map<Range, BitSet> loaded = new LinkedHashMap<>();
+    rows()
+        .get(
+            keysOf(ranges),
+            ranges.size(),
+            rows -> {
+              for (int row = 0; row < rows.size(); row++) {
+                loaded
+                    .computeIfAbsent(Range.at(rows, row), _ -> new BitSet(1 << OFFSET_BITS))
+                    .set((int) longs(rows, 3)[row]);
+              }
+            });
+    cache.putAll(loaded);
+    for (Range range : loaded.keySet()) {
+      // Sequences rise, so a producer seldom returns further than to the range before.
+      Range passed = new Range(range.producer(), range.number() - 2);
+      cacheBytes += cache.remove(passed) == null ? range.bytes() : 0;
+    }
+    while (cacheBytes > cacheBytesMax) {
+      cacheBytes -= cache.pollFirstEntry().getKey().bytes();
+    }
+    return loaded;
+  }
+
+  private static List<Column> keysOf(Set<Range> ranges) {
+    return List.of(
+        new ObjectColumn(ranges.stream().map(Range::producer).toArray(), null),
+        new LongColumn(ranges.stream().mapToLong(Range::number).toArray()));
+  }
+
+  private static int offsetOf(WriteId id) {
+    return (int) (id.sequence() & ((1 << OFFSET_BITS) - 1));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.dunlin.engine.machine.shard;
+
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.overlay.Shard;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes to one shard's tables: logged commands, and dry runs. The event loop calls these
+ * methods, which queue their work for the shard's thread.
+ */
+public final class ShardWrites {
+  private final Shard shard;
+  private final ShardWorker.EventLoop eventLoop;
+  private final Turns turns;
+  private final Tables tables;
+  private final TableWrites tableWrites;
+  private final LongSupplier openEpoch;
+  private final BiConsumer<NodeId, Message.Reply> replies;
+
+  ShardWrites(
+      Shard shard,
+      ShardWorker.EventLoop eventLoop,
+      Turns turns,
+      Tables tables,
+      TableWrites tableWrites,
+      LongSupplier openEpoch,
+      BiConsumer<NodeId, Message.Reply> replies) {
+    this.shard = shard;
+    this.eventLoop = eventLoop;
+    this.turns = turns;
+    this.tables = tables;
+    this.tableWrites = tableWrites;
+    this.openEpoch = openEpoch;
+    this.replies = replies;
+  }
+
+  /**
+   * Applies a write that all three replicas have synced. Nobody waits for one that is {@code
+   * replayed}.
+   */
+  public void apply(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
+    turns.submit(() -> {
+      if (!(readable(command) instanceof Command.OfPiece write)) {
+        return;
+      }
+      tables.enter(epoch, epochCatalog);
+      // A half cannot speak for the whole. Its gateway will ask each half again.
+      boolean isAwaited = !replayed && write.shard().equals(shard.id());
+      Command.meaningOf(command, epochCatalog.catalog().level())
+          .run(() ->
+              tableWrites.take(
+                  write,
+                  epoch,
+                  epochCatalog.catalog(),
+                  isAwaited
+                      ? Optional.of(outcome ->
+                          replies.accept(
+                              write.gateway(), new Message.Written(write.ticket(), outcome)))
+                      : Optional.empty()));
+    });
+  }
+
+  /** The same for a {@link Command.RoutedWrites}. */
+  public void applyRouted(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
+    turns.submit(() -> {
+      tables.enter(epoch, epochCatalog);
+      tableWrites.take(
+          (Command.RoutedWrites) Command.decode(command),
+          epoch,
+          epochCatalog.catalog(),
+          unusual -> {
+            if (!replayed) {
+              turns.tellEventLoop(() -> eventLoop.judged(shard.id(), epoch, unusual));
+            }
+          });
+    });
+  }
+
+  /** Applies a logged {@link Command.Tick}. */
+  public void tick(byte[] command, EpochCatalog epochCatalog) {
+    turns.submit(() -> {
+      long epoch = openEpoch.getAsLong();
+      tables.enter(epoch, epochCatalog);
+      tableWrites.tick((Command.Tick) Command.decode(command), epoch, epochCatalog.catalog());
+    });
+  }
+
+  /** Gives it the time by which it plans what expires next. It queues nothing. */
+  public void hearTime(long micros) {
+    tables.hearTime(micros);
+  }
+
+  /** It queues nothing. */
+  public ExpiryPlan expiryPlan() {
+    return tables.expiryPlan();
+  }
+
+  /** Whether a piece for this table may be logged with no trial. It queues nothing. */
+  public boolean takesUntried(RelationId table, long rowBytesMax, EpochCatalog epochCatalog) {
+    boolean isOld =
+        epochCatalog.catalog().find(table).isPresent()
+            && epochCatalog.catalog().firstVersion(table) < epochCatalog.endOfOldWrites();
+    return (!isOld || tables.isMeasured(table))
+        && tables.widestRowBytes(table) <= rowBytesMax
+        && !tables.stagingTables.isAnyOn(table);
+  }
+
+  public void tryOut(Message.Try trial, long clockMicros, EpochCatalog epochCatalog) {
+    turns.submit(() -> {
+      if (readable(trial.command().array()) instanceof Command.Write write) {
+        replies.accept(
+            write.gateway(),
+            new Message.Written(
+                trial.ticket(),
+                tableWrites.tryOut(
+                    write, trial.aim(), trial.stage(), clockMicros, epochCatalog.catalog())));
+      }
+    });
+  }
+
+  /** Lets go of the outcomes of the writes up to an epoch, as a record in its log says. */
+  public void forgetOutcomes(Command.Forget forget, EpochCatalog epochCatalog) {
+    turns.submit(() ->
+        tableWrites.forgetOutcomes(
+            forget, openEpoch.getAsLong(), epochCatalog.catalog(), epochCatalog.endOfOldWrites()));
+  }
+
+  /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
+  private static @Nullable Command readable(byte[] command) {
+    try {
+      return Command.decode(command);
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+}

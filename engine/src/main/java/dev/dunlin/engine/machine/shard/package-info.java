@@ -1,0 +1,2 @@
+/** A shard's tables, operators and history, on the worker thread that owns it. */
+package dev.dunlin.engine.machine.shard;

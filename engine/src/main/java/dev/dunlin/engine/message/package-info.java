@@ -1,2 +1,0 @@
-/** What the engine logs and sends, with its binary forms. */
-package dev.dunlin.engine.message;

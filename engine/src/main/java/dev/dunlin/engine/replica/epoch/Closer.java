@@ -1,0 +1,227 @@
+package dev.dunlin.engine.replica.epoch;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.protocol.ClusterTime;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.replica.resident.LocalShard;
+import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+
+/** Writes a node's logs: puts each input in an epoch, and closes the epochs as they fall due. */
+public final class Closer {
+  /** While a storm or a replay holds up some routes, this many epochs close at a falling pace. */
+  private static final int OVERLAPPING_MAX = 32;
+
+  /** A long correction holds up only its own routes, so the others go on slowly up to this many. */
+  private static final int TRICKLING_MAX = 256;
+
+  private static final long TRICKLE_MILLIS = 500;
+
+  /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
+  static final int UNFINISHED_MAX = 3;
+
+  private final Ring ring;
+  private final LocalShards localShards;
+  private final CatalogHistory catalogHistory;
+  private final InputLog log;
+  private final Pace pace;
+  private final ResourcePressure resourcePressure;
+  private final Expiry expiry;
+  private final LogAppender appender;
+  private final ClockTicks ticks;
+  private final WriteRoute writeRoute;
+  private final Gateways gateways;
+  final HorizonSteps horizons;
+  private final Reservations reservations = new Reservations();
+
+  private int piecesSinceClose;
+
+  Closer(
+      WriteRoute writeRoute,
+      Gateways gateways,
+      Ring ring,
+      LocalShards localShards,
+      InputLog log,
+      Pace pace,
+      ResourcePressure resourcePressure,
+      Expiry expiry) {
+    this.writeRoute = writeRoute;
+    this.gateways = gateways;
+    this.ring = ring;
+    this.localShards = localShards;
+    this.log = log;
+    this.pace = pace;
+    this.resourcePressure = resourcePressure;
+    this.expiry = expiry;
+    catalogHistory = localShards.catalogHistory();
+    appender = new LogAppender(catalogHistory, log, expiry);
+    boolean ownsFirstShard =
+        localShards.owned().stream().anyMatch(localShard -> ring.shard(localShard.id()).holds(0));
+    ticks = new ClockTicks(catalogHistory, ownsFirstShard);
+    horizons = new HorizonSteps(localShards, ownsFirstShard);
+  }
+
+  /** The nodes' clocks have come with a barrier. */
+  void setTime(ClusterTime time) {
+    expiry.setTime(time);
+    ticks.setTime(time, localShards.reachedMicros(time));
+  }
+
+  public void append(ShardId shard, byte[] command) {
+    if (Command.isOfPiece(command)) {
+      appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
+    } else if (ticks.holds(shard, command)) {
+      pace.want(log.openEpoch(shard));
+    } else {
+      log.append(shard, ControlRecords.toLog(ring.shard(shard), command));
+      pace.wantAtOnce(log.openEpoch(shard));
+    }
+  }
+
+  public void appendIn(Message.AppendIn append) {
+    reservations.moveTo(append.reservation(), append.epoch(), pace.nowMillis());
+    appendIn(append.reservation().shard(), append.epoch(), append.command().array());
+  }
+
+  /** Logs a piece of a write in this epoch, or at once if that has closed. */
+  private void appendIn(ShardId shard, long epoch, byte[] piece) {
+    if (epoch > log.openEpoch(shard)) {
+      reservations.keepUntil(shard, epoch, piece);
+      pace.wantAtOnce(epoch - 1);
+      pace.want(epoch);
+    } else {
+      appender.append(shard, piece);
+      pace.want(log.openEpoch(shard));
+      // One write has a piece for each shard at most. Its sender may be waiting for the result.
+      if (++piecesSinceClose > localShards.owned().size()) {
+        pace.wantInTime(log.openEpoch(shard));
+      }
+    }
+  }
+
+  /** Logs what the write route has brought, in the epoch at which gateways will acknowledge it. */
+  void appendRouted(ShardId shard, long epoch, byte[] record) {
+    check(
+        log.openEpoch(shard) == epoch && !appender.isSetAside(epoch),
+        "the writes of epoch %d cannot be logged in epoch %d",
+        epoch,
+        log.openEpoch(shard));
+    appender.append(shard, record);
+  }
+
+  /** Whether a record for the open epoch would pass a write that came before it. */
+  boolean holdsBackWrites(ShardId shard) {
+    return reservations.holdsBackWrites(shard);
+  }
+
+  /** Gives an epoch from which on none closes here, until the ticket is released. */
+  public long reserve(Message.Reserve request) {
+    long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
+    long epoch = appender.isSetAside(first) ? first + 1 : first;
+    reservations.promise(request, epoch, pace.nowMillis());
+    return epoch;
+  }
+
+  public void release(Message.Release release) {
+    reservations.release(release);
+  }
+
+  void callForCutIfDue() {
+    Shard first = ring.shard(localShards.owned().getFirst().id());
+    double turn = (double) ring.indexOf(first.first()) / ring.roster().shards().size();
+    if (!catalogHistory.hasUnsafeCut() && pace.isCutDue(turn)) {
+      pace.cutCalled();
+      if (catalogHistory.isDueForCatalogSnapshot()) {
+        log.append(first.id(), ControlRecords.toLog(first, new Command.CatalogSnapshot().encode()));
+      }
+      log.append(first.id(), ControlRecords.toLog(first, new Command.Cut().encode()));
+    }
+  }
+
+  /** A log may have closed the current epoch already, in this routing term or the last. */
+  private boolean isOpen(long epoch) {
+    return localShards.owned().stream().anyMatch(shard -> log.openEpoch(shard.id()) == epoch);
+  }
+
+  /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
+  long closeIfDue(long finished) {
+    long current = catalogHistory.current();
+    pace.finished(finished);
+    long unfinished = current - finished;
+    ticks.release().forEach(held -> append(held.shard(), held.command().array()));
+    boolean isSetAside = appender.isSetAside(current);
+    // Writes wait while an epoch that is set aside is open, and a longer one would gather nothing.
+    boolean isBehind = unfinished > UNFINISHED_MAX && !isSetAside;
+    if (unfinished > TRICKLING_MAX) {
+      return Long.MAX_VALUE;
+    }
+    if (isSetAside) {
+      pace.wantAtOnce(current);
+    } else if (expiry.isDue() || ticks.isDue()) {
+      pace.want(current);
+    }
+    int waitingWrites = gateways.waitingCount();
+    if (waitingWrites > 1) {
+      pace.wantInTime(current);
+    } else if (waitingWrites == 1) {
+      pace.want(current);
+    }
+    long dueAtMillis = pace.dueAtMillis(current, isBehind);
+    if (isBehind) {
+      long trickleAtMillis =
+          Math.max(pace.closedAtMillis() + TRICKLE_MILLIS, pace.dueAtMillis(current, false));
+      boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
+      dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
+    }
+    boolean due =
+        dueAtMillis <= pace.nowMillis()
+            || writeRoute.sentEpoch() == current
+            || gateways.askedEpoch() == current;
+    if (due && isOpen(current) && !gateways.agreeToClose(current, writeRoute.isUnsent(current))) {
+      return Long.MAX_VALUE;
+    }
+    if (due && writeRoute.isUnsent(current)) {
+      // The epoch takes no more of this node's writes, so the next one's time starts now.
+      pace.closed(current);
+      writeRoute.send(current, catalogHistory.epochCatalog().catalog());
+    }
+    if (due && writeRoute.holdsOpen(current)) {
+      return Long.MAX_VALUE;
+    }
+    for (LocalShard localShard : localShards.owned()) {
+      ShardId id = localShard.id();
+      if (log.openEpoch(id) == current) {
+        if (!due) {
+          return dueAtMillis;
+        }
+        long nowMillis = pace.nowMillis();
+        long closableAtMillis = reservations.closableAtMillis(current, nowMillis);
+        if (closableAtMillis > nowMillis) {
+          return closableAtMillis;
+        }
+        ticks
+            .takeNotice()
+            .ifPresent(notice -> log.append(id, ControlRecords.toLog(ring.shard(id), notice)));
+        horizons
+            .takeRecords()
+            .forEach(step -> log.append(id, ControlRecords.toLog(ring.shard(id), step)));
+        if (appender.closeEpoch(id, unfinished)) {
+          pace.want(current + 1);
+        }
+        reservations.opened(id, current + 1, piece -> appender.append(id, piece));
+        if (writeRoute.sentEpoch() != current) {
+          pace.closed(current);
+        }
+        piecesSinceClose = 0;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+}

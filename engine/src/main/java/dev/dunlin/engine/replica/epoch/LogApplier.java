@@ -1,0 +1,164 @@
+package dev.dunlin.engine.replica.epoch;
+
+import static dev.dunlin.core.Invariants.check;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.shard.ShardWorker;
+import dev.dunlin.engine.replica.resident.LocalShard;
+import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.resident.Step;
+import dev.dunlin.log.Entry;
+import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Ring;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Opens the state that a node's shards lack, and feeds them from their logs. Old input and live
+ * input take this same path.
+ */
+final class LogApplier {
+  /**
+   * How far a shard's tables may be ahead of its operators. A new owner acknowledges writes as soon
+   * as its tables are up to date, which takes a small part of the whole replay.
+   */
+  private static final int LEAD_EPOCHS_MAX = 512;
+
+  private static final int TIGHT_LEAD_EPOCHS_MAX = 32;
+
+  private final Ring ring;
+  private final LocalShards localShards;
+  private final CatalogHistory catalogHistory;
+  private final InputLog log;
+  private final ResourcePressure resourcePressure;
+  private final Pace pace;
+  private final Handshake handshake;
+  private final ResumePoint start;
+  private final Set<ShardId> connected = new HashSet<>();
+  private long repeatedEpochs;
+
+  LogApplier(
+      Ring ring,
+      LocalShards localShards,
+      InputLog log,
+      ResourcePressure resourcePressure,
+      Pace pace,
+      Handshake handshake,
+      ResumePoint start) {
+    this.ring = ring;
+    this.localShards = localShards;
+    this.log = log;
+    this.resourcePressure = resourcePressure;
+    this.pace = pace;
+    this.handshake = handshake;
+    this.start = start;
+    catalogHistory = localShards.catalogHistory();
+  }
+
+  /** Whether every shard of this node has its state. */
+  boolean areAllConnected() {
+    return connected.size() == localShards.owned().size();
+  }
+
+  /** The most epochs that a shard here has had to run again. */
+  long repeatedEpochs() {
+    return repeatedEpochs;
+  }
+
+  boolean isConnected(ShardId shard) {
+    return connected.contains(shard);
+  }
+
+  /** Whether a shard has been given every write that an earlier owner may have acknowledged. */
+  boolean hasAllSaved(ShardId shard) {
+    return isConnected(shard)
+        && localShards.localShard(shard).closed() >= handshake.openEpoch(shard);
+  }
+
+  /** Each shard that has its state sends again what others lack, and goes on from its log. */
+  void connect(ShardWorker.ExchangeSender exchangeSender) {
+    if (areAllConnected()) {
+      return;
+    }
+    localShards.restore(start.safeCut());
+    for (LocalShard localShard : localShards.owned()) {
+      if (localShards.isRestored(localShard, start.safeCut()) && connected.add(localShard.id())) {
+        repeatedEpochs = Math.max(repeatedEpochs, start.firstLive() - 2 - localShard.closed());
+        log.seek(localShard.id(), localShard.closed(), localShard.inputsTaken());
+        localShard
+            .worker()
+            .connect(
+                exchangeSender,
+                ring,
+                start.neededAfter().values(),
+                start.firstLive(),
+                start.firstFed());
+      }
+    }
+  }
+
+  /** Gives the shards what their logs have, through this epoch. */
+  void feed(long lastEpoch) {
+    for (LocalShard localShard : localShards.owned()) {
+      if (isConnected(localShard.id())) {
+        feed(localShard, lastEpoch);
+      }
+    }
+  }
+
+  private void feed(LocalShard localShard, long lastEpoch) {
+    ShardId id = localShard.id();
+
+    while (localShard.closed() < lastEpoch) {
+      long epoch = localShard.closed() + 1;
+      Entry entry = log.peek(id);
+      if (entry == null) {
+        return;
+      }
+      check(entry.epoch() == epoch, "the log has epoch %d where %d was due", entry.epoch(), epoch);
+      EpochCatalog epochCatalog = catalogHistory.rulesAt(epoch).orElseThrow();
+      switch (entry) {
+        case Entry.Input input -> {
+          boolean isOfFormat4 = input.stamp() <= ring.roster().histories().lastOfFormat4();
+          boolean isReplayed = epoch < handshake.openEpoch(id);
+          if (!isReplayed && Command.isOfPiece(input.payload())) {
+            localShards.expectReply();
+          }
+          localShard.take(
+              isOfFormat4 ? Command.asOfFormat4(input.payload()) : input.payload(),
+              epochCatalog,
+              isReplayed);
+          if (!Command.isCut(input.payload())) {
+            pace.tookInput();
+          }
+        }
+        case Entry.Close _ -> {
+          // Live epochs have a pace of their own, but those of a replay would all come at once.
+          boolean isTight = resourcePressure.isTight() && epoch < handshake.openEpoch(id);
+          if (epoch - localShard.finished() > (isTight ? TIGHT_LEAD_EPOCHS_MAX : LEAD_EPOCHS_MAX)) {
+            return;
+          }
+          List<Long> winners = List.of();
+          List<RelationId> widened = List.of();
+          if (localShard.hasPrepares() || !epochCatalog.catalog().preparedTables().isEmpty()) {
+            if (catalogHistory.current() == epoch) {
+              // Only the epoch's own barrier says which of them count.
+              return;
+            }
+            winners = catalogHistory.winnersOf(epoch).orElseThrow();
+            widened = catalogHistory.widenedIn(epoch);
+          }
+          localShard.close(
+              epochCatalog, new Step.Close(epoch, catalogHistory.isCut(epoch), winners, widened));
+        }
+      }
+      log.pop(id);
+    }
+  }
+}

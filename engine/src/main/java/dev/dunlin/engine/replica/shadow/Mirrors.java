@@ -1,0 +1,141 @@
+package dev.dunlin.engine.replica.shadow;
+
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.replica.resident.LocalShard;
+import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.engine.replica.resident.Step;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Streams the steps of this node's shards to their migration replicas. Nothing here ever waits for
+ * a migration replica, and a stream may end at any time: the migration replica then starts over.
+ * Used on the event loop.
+ */
+final class Mirrors implements LocalShards.Tap {
+  /**
+   * A migration replica that the roster allows: its range and node, and the owned shard that it
+   * copies.
+   */
+  private record Allowed(Shard range, NodeId node, ShardId source) {}
+
+  private record Stream(Allowed shadow, LocalShard source, Mirror mirror) {}
+
+  private final Environment environment;
+  private final LocalShards localShards;
+  private final MigrationReplicas.Post post;
+  private final Map<ShardId, Allowed> allowed = new HashMap<>();
+  private final Map<ShardId, Stream> streams = new TreeMap<>();
+  private boolean flushQueued;
+
+  Mirrors(Environment environment, LocalShards localShards, MigrationReplicas.Post post) {
+    this.environment = environment;
+    this.localShards = localShards;
+    this.post = post;
+  }
+
+  /** A stream goes on through any roster that leaves its two ends as they are. */
+  void adopt(Ring ring, NodeId self) {
+    allowed.clear();
+    for (Shard shard : ring.ownedBy(self)) {
+      shard
+          .successor()
+          .ifPresent(node -> allowed.put(shard.id(), new Allowed(shard, node, shard.id())));
+      if (shard.splitting()) {
+        shard.halves().forEach(half -> allowed.put(half.id(), new Allowed(half, self, shard.id())));
+      }
+    }
+    streams
+        .values()
+        .removeIf(stream -> !isAllowed(stream.shadow().range().id(), stream.shadow().node()));
+  }
+
+  void suspend() {
+    allowed.clear();
+    streams.clear();
+  }
+
+  void receive(NodeId from, MigrationMessage.Request request) {
+    Allowed shadow = allowed.get(request.shard());
+    if (shadow == null || !shadow.node().equals(from)) {
+      return;
+    }
+    LocalShard source = localShards.localShard(shadow.source());
+    Stream old = streams.get(request.shard());
+    if (old != null && old.source().equals(source) && old.mirror().attempt == request.attempt()) {
+      return;
+    }
+    // One that has not run may yet be opened at some cut, and so skip epochs.
+    if (source.hasRun() && !isCongested()) {
+      Mirror mirror =
+          new Mirror(
+              shadow.range(), request.attempt(), environment.random().nextLong(), source.closed());
+      streams.put(request.shard(), new Stream(shadow, source, mirror));
+    }
+  }
+
+  @Override
+  public void took(LocalShard localShard, Step step) {
+    for (Stream stream : streams.values()) {
+      if (stream.source().equals(localShard)) {
+        stream.mirror().add(step);
+        queueFlush();
+      }
+    }
+  }
+
+  @Override
+  public boolean awaitsCutAfter(long safeCut) {
+    for (Stream stream : streams.values()) {
+      if (stream.mirror().after > safeCut) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isAllowed(ShardId shard, NodeId node) {
+    Allowed shadow = allowed.get(shard);
+    return shadow != null && shadow.node().equals(node);
+  }
+
+  private boolean isCongested() {
+    return environment.network().waitingBytes() >= environment.memory().congestedBytes();
+  }
+
+  private void queueFlush() {
+    if (!flushQueued) {
+      flushQueued = true;
+      environment.eventLoop().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    if (isCongested()) {
+      // A link that overflows loses the live work's messages too.
+      streams.clear();
+    }
+    for (Stream stream : List.copyOf(streams.values())) {
+      if (stream.mirror().hasSteps()) {
+        send(stream.shadow(), stream.mirror());
+      }
+    }
+  }
+
+  private void send(Allowed shadow, Mirror mirror) {
+    MigrationMessage.Frame frame = mirror.takeFrame();
+    boolean isWhole = shadow.range().id().equals(shadow.source());
+    environment
+        .offload()
+        .run(
+            frame.steps().stream().mapToLong(Step::bytes).sum(),
+            () -> post.prepare(shadow.node(), isWhole ? frame : mirror.narrow(frame)));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.dunlin.engine.replica.shadow;
+
+import java.util.OptionalLong;
+
+/**
+ * Judges when a migration replica may take over without anybody noticing: once it has kept up with
+ * the owner for a while. That covers empty caches, code that is yet to be compiled and a busy
+ * machine alike. It affects only speed.
+ */
+final class Readiness {
+  /** A migration replica keeps up if it finishes each epoch no later than this after the owner. */
+  private static final long LAG_MILLIS_MIN = 100;
+
+  /** On a noisy machine that may never be so. The limit grows to this, by 1 ms in every 50. */
+  private static final long LAG_MILLIS_MAX = 400;
+
+  private static final long WAIT_FOR_EACH_LAG = 50;
+
+  /** How long it must have kept up, if its shard has writes. */
+  private static final long STEADY_MILLIS = 1_000;
+
+  /** Once it has, a hiccup up to this long does not count against it. */
+  private static final long RELAPSE_MILLIS = 500;
+
+  private OptionalLong askedAtMillis = OptionalLong.empty();
+  private long behindAtMillis;
+  private boolean hasWrites;
+  private boolean isLevel;
+  private boolean isSteady;
+
+  /**
+   * The migration replica has the files, which may have taken hours to copy, and asks for a stream.
+   */
+  void asked(long nowMillis) {
+    askedAtMillis = OptionalLong.of(askedAtMillis.orElse(nowMillis));
+  }
+
+  /** The migration replica is not running. */
+  void stopped(long nowMillis) {
+    behindAtMillis = nowMillis;
+    isLevel = false;
+    isSteady = false;
+  }
+
+  void tookWrite() {
+    hasWrites = true;
+  }
+
+  boolean hasWrites() {
+    return hasWrites;
+  }
+
+  void measured(long lagMillis, long nowMillis) {
+    if (lagMillis > RELAPSE_MILLIS) {
+      stopped(nowMillis);
+    } else if (lagMillis
+        > Math.min(LAG_MILLIS_MAX, LAG_MILLIS_MIN + waitedMillis(nowMillis) / WAIT_FOR_EACH_LAG)) {
+      behindAtMillis = nowMillis;
+    } else {
+      isLevel = true;
+      isSteady |= !hasWrites || nowMillis - behindAtMillis >= STEADY_MILLIS;
+    }
+  }
+
+  /** Whether it has worked off what it had to replay. */
+  boolean isLevel() {
+    return isLevel;
+  }
+
+  boolean isReady(Urgency urgency, long nowMillis) {
+    return isSteady
+        || (urgency == Urgency.SLOW_OWNER && isLevel)
+        || waitedMillis(nowMillis) >= urgency.patienceMillis;
+  }
+
+  private long waitedMillis(long nowMillis) {
+    return nowMillis - askedAtMillis.orElse(nowMillis);
+  }
+}

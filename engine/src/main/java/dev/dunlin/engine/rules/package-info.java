@@ -1,2 +1,0 @@
-/** The state that every node derives from the same notices in the same order. */
-package dev.dunlin.engine.rules;

@@ -1,2 +1,0 @@
-/** A shard's tables, operators and history, on the worker thread that owns it. */
-package dev.dunlin.engine.shard;

@@ -1,0 +1,81 @@
+package dev.dunlin.engine.machine.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.connect.Connectors;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class CatalogVersionTest {
+  @Test
+  void aPastVersionThatLevel7HasLeftUnderAnOldNameIsRemoved() {
+    Relation.View first = view(1, "old");
+    Relation.View second = view(2, "old").succeeding(first);
+    Relation.View third = view(3, "new").succeeding(second);
+    CatalogVersion damaged =
+        CatalogVersion.EMPTY.with(Level.V7).with(first, 1).with(second, 2).with(third, 3);
+    assertThat(damaged.relations()).containsExactly(second, third);
+
+    CatalogVersion mended = damaged.withoutPastVersions();
+    assertThat(mended.relations()).containsExactly(third);
+    assertThat(mended.find("old")).isEmpty();
+    assertThat(mended.findByOrigin(first.id())).contains(third);
+  }
+
+  @Test
+  void oneThatHasAReaderBecomesAViewOfItsOwn() {
+    Relation.View first = view(1, "old");
+    Relation.View second = view(2, "old").succeeding(first);
+    Relation.View third = view(3, "new").succeeding(second);
+    Relation.View reader = view(4, "reader").withQuery(second.scan());
+    CatalogVersion mended =
+        CatalogVersion.EMPTY
+            .with(Level.V7)
+            .with(first, 1)
+            .with(second, 2)
+            .with(third, 3)
+            .with(reader, 4)
+            .withoutPastVersions();
+
+    assertThat(mended.relations()).containsExactly(second.withId(second.id()), third, reader);
+    assertThat(mended.findByOrigin(first.id())).contains(third);
+  }
+
+  @Test
+  void aRestoreOfLevel7BringsNoneBack() {
+    Relation.View second = view(2, "old").succeeding(view(1, "old"));
+    Relation.View third = view(3, "new").succeeding(second);
+    SavedCatalog saved =
+        new SavedCatalog(
+            Level.V7,
+            3,
+            List.of(second, third),
+            Map.of(),
+            Access.NONE,
+            Connectors.NONE,
+            List.of(),
+            SavedCatalog.OldWrites.UNKNOWN,
+            Map.of());
+
+    assertThat(Restores.relationsAt(Level.V8, saved)).containsExactly(third);
+    assertThat(Restores.relationsAt(Level.V7, saved)).containsExactly(second, third);
+  }
+
+  private static Relation.View view(int number, String name) {
+    return new Relation.View(
+        new RelationId(number),
+        name,
+        List.of(),
+        Optional.empty(),
+        Relation.View.Text.NONE,
+        new Rel.Values(List.of(), List.of()));
+  }
+}

@@ -1,0 +1,131 @@
+package dev.dunlin.engine.replica.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.engine.Settings;
+import dev.dunlin.overlay.Roster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** When a node of a small cluster closes epochs and calls for cuts. */
+class PaceTest {
+  private static final Roster SMALL = new Roster(0, 1, List.of(), List.of(), 32, false, 0);
+  private static final long EPOCH_MILLIS = Sizing.epochMillis(SMALL);
+  private static final long CUT_MILLIS = Settings.DEFAULT.checkpointMillis();
+
+  private long nowMillis;
+  private long cpuMillis;
+  private double machineLoad;
+  private long lastEpoch;
+  private final Pace pace =
+      new Pace(
+          Settings.DEFAULT, SMALL, new Clock(), new CpuLoad(() -> cpuMillis, () -> machineLoad, 0));
+
+  @Test
+  void anEpochClosesSoonerTheMoreItIsWanted() {
+    assertThat(pace.dueAtMillis(1, false)).isGreaterThanOrEqualTo(1_000);
+    pace.want(1);
+    assertThat(pace.dueAtMillis(1, false)).isEqualTo(EPOCH_MILLIS);
+    pace.wantAtOnce(1);
+    assertThat(pace.dueAtMillis(1, false)).isLessThan(EPOCH_MILLIS);
+    assertThat(pace.dueAtMillis(2, false)).isGreaterThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void epochsKeepGrowingWhileTheNodeIsBehind() {
+    long lastMillis = 0;
+    for (long epoch = 1; epoch <= 100; epoch++) {
+      pace.wantAtOnce(epoch);
+      long millis = pace.dueAtMillis(epoch, true) - nowMillis;
+      assertThat(millis).isGreaterThanOrEqualTo(lastMillis);
+      lastMillis = millis;
+      nowMillis += millis;
+      pace.closed(epoch);
+    }
+    assertThat(lastMillis).isGreaterThan(10 * EPOCH_MILLIS);
+  }
+
+  @Test
+  void aShadowGetsItsCutFromAnIdleCluster() {
+    pace.cutCalled();
+    nowMillis += CUT_MILLIS / 2;
+    pace.tookInput();
+    assertThat(pace.isCutDue(0)).isFalse();
+    nowMillis += CUT_MILLIS / 2;
+    assertThat(List.of(pace.isCutDue(0), pace.isCutDue(0.5))).containsExactly(true, false);
+
+    pace.cutCalled();
+    nowMillis += CUT_MILLIS;
+    assertThat(pace.isCutDue(0)).isFalse();
+    pace.setCutAwaited(true);
+    assertThat(pace.isCutDue(1)).isTrue();
+    assertThat(pace.dueAtMillis(1, false)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void epochsUnderLoadAreShortOnlyWhileThereIsCpuToSpare() {
+    assertThat(lengthAfter(10_000, 0.6, 30)).isEqualTo(EPOCH_MILLIS);
+    assertThat(lengthAfter(3_000, 1, 30)).isEqualTo(90);
+    assertThat(lengthAfter(10_000, 0.6, 30)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void epochsGrowWhileOtherNodesFillTheMachine() {
+    machineLoad = 0.95;
+    assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(90);
+    machineLoad = 0.6;
+    assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void aHeavyPlanSpendsNoCpuOnResultsThatAreFreshEnough() {
+    assertThat(lengthAfter(10_000, 0.3, 17)).isEqualTo(34);
+    assertThat(lengthAfter(1_000, 0.3, 20)).isEqualTo(30);
+    assertThat(lengthAfter(1_000, 0.3, 8)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void aFewSlowEpochsDoNotLengthenTheNext() {
+    assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(EPOCH_MILLIS);
+    assertThat(lengthAfter(1_000, 0.3, 200)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  /** As on a machine whose cores other programs take. */
+  @Test
+  void epochsThatFinishSlowlyAreLongEvenIfTheNodeUsesLittleCpu() {
+    assertThat(lengthAfter(20_000, 0.2, 300)).isEqualTo(100);
+  }
+
+  /** Runs epochs that each take so long to finish, and gives the length of the last. */
+  private long lengthAfter(long millis, double cpuPart, long workMillis) {
+    long length = 0;
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
+      pace.closed(++lastEpoch);
+      nowMillis += workMillis;
+      cpuMillis += Math.round(cpuPart * (double) workMillis);
+      pace.finished(lastEpoch);
+      pace.adjust(pace.isShortOfCpu());
+      pace.wantInTime(lastEpoch + 1);
+      length = pace.dueAtMillis(lastEpoch + 1, false) - pace.closedAtMillis();
+    }
+    return length;
+  }
+
+  private final class Clock implements Loop {
+    @Override
+    public long nowMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package dev.dunlin.engine.replica.resident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.machine.shard.CacheBudget;
+import dev.dunlin.engine.machine.shard.ShardWorker;
+import dev.dunlin.engine.machine.shard.WorkerThread;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.SegmentSettings;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+class LocalShardTest {
+  @Test
+  @SuppressWarnings("NullAway") // The worker never runs, and takes no step.
+  void aShadowKeepsTheDeltasThatItWouldHaveToSave() {
+    Shard shard =
+        new Shard(
+            new ShardId(1),
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
+            List.of(),
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            true);
+    Executor idle = _ -> {};
+    ShardWorker worker =
+        new ShardWorker(
+            shard,
+            new WorkerThread(idle, idle),
+            new CacheBudget(() -> 0),
+            SegmentSettings.TINY,
+            idle,
+            null);
+    LocalShard shadow = new LocalShard(shard, idle, worker, null);
+    shadow.isMigrating = true;
+    shadow.cut(new LsmTree.Checkpoint(0, 5, List.of()));
+    shadow.cut(new LsmTree.Checkpoint(5, 9, List.of()));
+    shadow.safe(5);
+    assertThat(shadow.savedThrough()).isEqualTo(5);
+    shadow.safe(9);
+    assertThat(shadow.savedThrough()).isEqualTo(9);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.dunlin.connect.kafka;
+
+import dev.dunlin.core.SqlException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/**
+ * What a Debezium event says of its database's transaction.
+ *
+ * @param id empty if it is in none, like a row of a snapshot
+ * @param order its place among the transaction's events of its table, from 1. It is 0 unless the
+ *     connector has {@code provide.transaction.metadata}
+ * @param totalOrder the same among those of all tables
+ * @param prefix that of the connector's topics
+ * @param lastCommit in PostgreSQL's WAL, where the commit before this transaction's is, or 0
+ * @param lsn where the event is there, or 0
+ * @param commitMillis by the database's clock, or 0
+ */
+record TransactionMark(
+    String id,
+    long order,
+    long totalOrder,
+    String table,
+    String prefix,
+    long lastCommit,
+    long lsn,
+    long commitMillis) {
+  private static final Pattern SEQUENCE =
+      Pattern.compile("\\[(?:null|\"(\\d{1,18})\"),\"(\\d{1,18})\"]");
+
+  /** Empty for a tombstone, or a record that cannot be read. */
+  static Optional<TransactionMark> of(Envelope envelope, byte @Nullable [] value) {
+    if (value == null) {
+      return Optional.empty();
+    }
+    Map<String, String> source = new HashMap<>();
+    Map<String, String> transaction = new HashMap<>();
+    try {
+      var _ = envelope.open(value, parser -> read(parser, source, transaction));
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
+    // PostgreSQL's connector ends the other id with each event's own place in the WAL.
+    String id = source.getOrDefault("txId", transaction.getOrDefault("id", ""));
+    boolean isStreamed = source.getOrDefault("snapshot", "false").equals("false");
+    Matcher sequence = SEQUENCE.matcher(source.getOrDefault("sequence", ""));
+    boolean hasSequence = sequence.matches();
+    return Optional.of(
+        new TransactionMark(
+            isStreamed ? id : "",
+            number(transaction.get("data_collection_order")),
+            number(transaction.get("total_order")),
+            source.getOrDefault("schema", source.get("db")) + "." + source.get("table"),
+            source.getOrDefault("name", ""),
+            hasSequence ? number(sequence.group(1)) : 0,
+            hasSequence ? number(sequence.group(2)) : 0,
+            number(source.get("ts_ms"))));
+  }
+
+  /** Whether its transaction was committed before the other's, so that Connect repeats it. */
+  boolean isBefore(TransactionMark other) {
+    return lsn > 0 && lastCommit < other.lastCommit && lsn <= other.lastCommit;
+  }
+
+  /** Unlike {@link #isBefore}, it is not deceived by a database that was restored. */
+  boolean isSurelyBefore(TransactionMark other) {
+    return other.hasPlace() && isBefore(other) && commitMillis <= other.commitMillis;
+  }
+
+  /** Whether the database's order has it before the other, which may be of any table. */
+  boolean precedes(TransactionMark other) {
+    if (!id.equals(other.id)) {
+      return isBefore(other) || (!other.isBefore(this) && commitMillis < other.commitMillis);
+    }
+    // A connector that starts within a transaction counts anew.
+    return lsn == other.lsn ? totalOrder < other.totalOrder : lsn < other.lsn;
+  }
+
+  /** Whether it is earlier than the other, which is of another table, or of its transaction. */
+  boolean isNoLaterThan(TransactionMark other) {
+    if (!id.equals(other.id)) {
+      return precedes(other);
+    }
+    return !id.isEmpty()
+        || ((lsn > 0 && other.lsn > 0) ? lsn < other.lsn : commitMillis < other.commitMillis);
+  }
+
+  /** Whether nothing orders it with others, as with a record that is no event. */
+  boolean isBlank() {
+    return id.isEmpty() && lsn == 0 && commitMillis == 0;
+  }
+
+  /** Whether it is of a transaction, and has a place in the WAL. */
+  boolean hasPlace() {
+    return !id.isEmpty() && lsn > 0;
+  }
+
+  boolean hasPlaceOf(TransactionMark other) {
+    return id.equals(other.id) && lsn == other.lsn && commitMillis == other.commitMillis;
+  }
+
+  /** Whether one sending could not have it after the other. The rows of a COPY share places. */
+  boolean stepsBackFrom(TransactionMark other) {
+    return id.equals(other.id)
+        ? lsn < other.lsn || (lsn == other.lsn && order > 0 && order <= other.order)
+        : isBefore(other);
+  }
+
+  private static void read(
+      JsonParser parser, Map<String, String> source, Map<String, String> transaction) {
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+      if (isObject && name.equals("source")) {
+        readScalars(parser, source);
+      } else if (isObject && name.equals("transaction")) {
+        readScalars(parser, transaction);
+      } else {
+        parser.skipChildren();
+      }
+    }
+  }
+
+  private static void readScalars(JsonParser parser, Map<String, String> into) {
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      JsonToken token = parser.nextToken();
+      if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {
+        into.put(name, parser.getString());
+      }
+      parser.skipChildren();
+    }
+  }
+
+  private static long number(@Nullable String text) {
+    try {
+      return text == null ? 0 : Long.parseLong(text);
+    } catch (NumberFormatException _) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.dunlin.connect.kafka;
+
+import dev.dunlin.connect.kafka.SourceFamily.Member;
+import dev.dunlin.connect.kafka.SourceFamily.Partition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which offers have the unsaved events of one transaction, and which partitions may yet bring more.
+ *
+ * <p>A source has all its events once they are as many as the transaction's end says. But some may
+ * be saved already, or be from before the source's start. So it also has all once each of its
+ * partitions is <em>past</em> the transaction.
+ *
+ * <p>A row may move between two sources of one table, so the other's earlier transactions go first.
+ */
+final class Whereabouts {
+  /** A record may reach its partition so much later than a later record reaches another. */
+  private static final long IN_FLIGHT_MILLIS = 1_000;
+
+  /** For each offer that has a part of it, that part's number. */
+  final Map<Offer, Integer> parts = new HashMap<>();
+
+  final Set<Partition> awaited = new HashSet<>();
+
+  /** The partitions that have a part of it, and must save others first. */
+  final Set<Partition> behind = new HashSet<>();
+
+  private final Map<Partition, Rendezvous.Reader> readers;
+  private final Offer asker;
+  private final TransactionMark transaction;
+  private final TransactionEnds.@Nullable End end;
+  private final long committedMillis;
+  private final long arrivedMillis;
+
+  /** Call under the lock, for a part that is not free. */
+  Whereabouts(
+      SourceFamily family,
+      Map<Partition, Rendezvous.Reader> readers,
+      Offer asker,
+      TransactionPart part,
+      TransactionMark transaction) {
+    this.readers = readers;
+    this.asker = asker;
+    this.transaction = transaction;
+    end = part.end;
+    committedMillis =
+        transaction.commitMillis() > 0
+            ? Math.min(transaction.commitMillis(), part.timestampMillis)
+            : part.timestampMillis;
+    arrivedMillis = IN_FLIGHT_MILLIS + (end == null ? part.timestampMillis : end.timestampMillis());
+    for (Member member : family.members()) {
+      if (member.id() == asker.source.id() || member.table().equals(asker.source.table())) {
+        search(member, end == null ? Long.MAX_VALUE : end.count());
+      } else if (end != null && end.countOf(member.table()) > 0) {
+        search(member, end.countOf(member.table()));
+      } else if (end == null) {
+        search(member, Long.MAX_VALUE);
+      }
+      if (transaction.hasPlace() && member.sharesKeysWith(asker.source)) {
+        // The record's timestamp is by another clock, and so may only shorten the wait.
+        long quietMillis =
+            Math.clamp(
+                part.timestampMillis + IN_FLIGHT_MILLIS,
+                part.seenMillis,
+                part.seenMillis + IN_FLIGHT_MILLIS);
+        member.partitions().forEach(partition -> searchEarlier(partition, quietMillis));
+      }
+    }
+    // Such a source joins once it reads its part. It may never read one from before its start.
+    for (RenamedTopics.Expected other : family.expected()) {
+      boolean mayHavePart =
+          end == null
+              || end.countOf(other.table()) > 0
+              || other.table().equals(asker.source.table());
+      if (mayHavePart
+          && committedMillis
+              >= Math.max(other.source().joinedMillis(), asker.source.joinedMillis())) {
+        awaited.addAll(other.source().partitions());
+      }
+    }
+  }
+
+  /** A partition has no more earlier events if it has a later one, or was drained late enough. */
+  private void searchEarlier(Partition partition, long quietMillis) {
+    Rendezvous.Reader reader = readers.get(partition);
+    if (reader == null) {
+      awaited.add(partition);
+      return;
+    }
+    if (!reader.cluster.equals(asker.reader.cluster) || isReachedBy(reader.saved)) {
+      return;
+    }
+    Offer offer = reader.offer;
+    if (offer != null) {
+      int end = offer.endOfPartsBefore(transaction);
+      if (end > offer.first() && offer.has(end - 1) && offer.failure == null) {
+        parts.merge(offer, end - 1, Math::max);
+        behind.add(partition);
+      } else if (end > offer.first()) {
+        awaited.add(partition);
+      }
+      if (end < offer.batch.parts().size()) {
+        return;
+      }
+    }
+    if (drainedMillis(reader, offer) <= quietMillis) {
+      awaited.add(partition);
+    }
+  }
+
+  private static long drainedMillis(Rendezvous.Reader reader, @Nullable Offer offer) {
+    return Math.max(reader.drainedMillis, offer == null ? 0 : offer.drainedMillis);
+  }
+
+  private void search(Member member, long expected) {
+    long count = 0;
+    long highestOrder = 0;
+    boolean areDrained = true;
+    Set<Partition> notPast = new HashSet<>();
+    for (Partition partition : member.partitions()) {
+      Rendezvous.Reader reader = readers.get(partition);
+      if (reader == null) {
+        notPast.add(partition);
+        areDrained = false;
+        continue;
+      }
+      if (!reader.cluster.equals(asker.reader.cluster)) {
+        return;
+      }
+      Offer offer = reader.offer;
+      OptionalInt found = offer == null ? OptionalInt.empty() : offer.partOf(transaction);
+      boolean isPast;
+      if (offer == null || found.isEmpty()) {
+        isPast =
+            isReachedBy(reader.saved)
+                || (offer != null && isReachedBy(offer.batch.parts().getLast().mark()));
+      } else if (offer.has(found.getAsInt()) && offer.failure == null) {
+        int at = found.getAsInt();
+        parts.put(offer, at);
+        count += offer.part(at).count();
+        highestOrder = Math.max(highestOrder, offer.part(at).highestOrder());
+        isPast = !offer.isOpen(at);
+        if (at > offer.first()) {
+          behind.add(partition);
+        }
+      } else {
+        awaited.add(partition);
+        isPast = false;
+      }
+      if (!isPast) {
+        notPast.add(partition);
+        areDrained &= drainedMillis(reader, offer) > arrivedMillis;
+      }
+    }
+    boolean isCounted = count == expected && highestOrder == expected;
+    // A connector that starts within a transaction counts only the events that it sends.
+    boolean mayBeMiscounted =
+        (count > highestOrder && count >= expected)
+            || highestOrder > expected
+            || committedMillis < Math.max(member.joinedMillis(), asker.source.joinedMillis());
+    if (!isCounted && !(mayBeMiscounted && areDrained)) {
+      awaited.addAll(notPast);
+    }
+  }
+
+  /** Whether an event is of this transaction, or of a later one. */
+  private boolean isReachedBy(@Nullable TransactionMark event) {
+    return event != null
+        && (event.id().equals(transaction.id()) || transaction.isSurelyBefore(event));
+  }
+}

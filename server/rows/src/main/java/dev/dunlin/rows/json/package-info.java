@@ -1,0 +1,2 @@
+/** Rows as JSON objects, in and out. */
+package dev.dunlin.rows.json;

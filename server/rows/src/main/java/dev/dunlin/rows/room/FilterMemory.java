@@ -1,0 +1,62 @@
+package dev.dunlin.rows.room;
+
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.meter.RequestMemory;
+
+/**
+ * What a node's filtered subscriptions keep of the rows that they have shown. They keep it for
+ * good, so it has a limit of its own, and leaves the sessions' memory to statements.
+ */
+public final class FilterMemory {
+  private final long bytesMax;
+  private final RequestMemory.Account heldByAll;
+  private int holderCount;
+
+  FilterMemory(long bytesMax, RequestMemory requests) {
+    this.bytesMax = bytesMax;
+    heldByAll = requests.newAccount();
+  }
+
+  public Share open() {
+    return new Share();
+  }
+
+  /** The last quarter is for those that hold less than their part of the rest. */
+  private synchronized void add(Share share, long bytes) {
+    long held = share.held + bytes;
+    long total = heldByAll.heldBytes() + bytes;
+    int count = holderCount + Long.signum(held) - Long.signum(share.held);
+    long openToAll = bytesMax / 4 * 3;
+    if (bytes > 0 && total > (held > openToAll / count ? openToAll : bytesMax)) {
+      throw new SqlException(
+              SqlState.OUT_OF_MEMORY,
+              "this node has no memory left for the rows of subscriptions with a WHERE")
+          .withDetail("Make it a materialized view, and subscribe to that.");
+    }
+    share.held = held;
+    holderCount = count;
+    heldByAll.add(bytes);
+  }
+
+  /** What one subscription holds. */
+  public final class Share implements AutoCloseable {
+    private long held;
+
+    private Share() {}
+
+    /** Throws an error for the client if there is no room. Fewer than no bytes are given back. */
+    public void add(long bytes) {
+      FilterMemory.this.add(this, bytes);
+    }
+
+    public long heldBytes() {
+      return held;
+    }
+
+    @Override
+    public void close() {
+      add(-held);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The messages of the PostgreSQL protocol, as bytes. */
+package dev.dunlin.rows.wire;

@@ -1,2 +1,0 @@
-/** Rows as JSON objects, in and out. */
-package dev.dunlin.serve.json;

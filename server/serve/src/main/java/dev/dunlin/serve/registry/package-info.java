@@ -1,2 +1,0 @@
-/** Avro, and the schema registry that says how a Kafka record is written. */
-package dev.dunlin.serve.registry;

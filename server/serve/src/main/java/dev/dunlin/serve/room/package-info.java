@@ -1,2 +1,0 @@
-/** What all of a node's clients share, and may run out of. */
-package dev.dunlin.serve.room;

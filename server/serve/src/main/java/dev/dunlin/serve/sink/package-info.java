@@ -1,2 +1,0 @@
-/** Sinks to a table in PostgreSQL and to a webhook, and what they share with sinks to Kafka. */
-package dev.dunlin.serve.sink;

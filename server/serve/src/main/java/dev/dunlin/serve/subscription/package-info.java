@@ -1,2 +1,0 @@
-/** Follows a PostgreSQL publication over logical replication, for {@code CREATE SUBSCRIPTION}. */
-package dev.dunlin.serve.subscription;

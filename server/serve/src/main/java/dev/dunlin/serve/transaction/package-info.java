@@ -1,2 +1,0 @@
-/** The writes that wait for a COMMIT: how they are kept, read and saved. */
-package dev.dunlin.serve.transaction;

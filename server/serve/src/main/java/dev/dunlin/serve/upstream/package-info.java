@@ -1,2 +1,0 @@
-/** Checks the PostgreSQL database that a source follows, whichever way its changes arrive. */
-package dev.dunlin.serve.upstream;

@@ -1,2 +1,0 @@
-/** The messages of the PostgreSQL protocol, as bytes. */
-package dev.dunlin.serve.wire;
