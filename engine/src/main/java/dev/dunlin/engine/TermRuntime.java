@@ -378,6 +378,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     if (abandoned) {
       return;
     }
+    observer.stepped(epoch, route, Environment.RouteStep.SENT);
     if (route == Routes.BARRIER) {
       boolean isFirst = shard.equals(localShards.owned().getFirst().id());
       trees.send(
@@ -459,7 +460,11 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     if (abandoned || !host.haveAllAttached()) {
       return;
     }
+    long asked = host.askedEpoch();
     long due = epochs.advance();
+    if (host.askedEpoch() > asked) {
+      observer.stepped(host.askedEpoch(), Routes.WRITES, Environment.RouteStep.ASKED);
+    }
     if (epochs.hasCaughtUp()) {
       // Once its guests are asked or its writes sent, its close waits only for other nodes.
       long closing = Math.max(host.askedEpoch(), epochs.writeRoute().sentEpoch());
@@ -566,6 +571,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
+      observer.stepped(epoch, route, Environment.RouteStep.RECEIVED);
       if (route >= 0 || Routes.isOfSwitch(route)) {
         steps.tookInput(epoch);
         int index = 0;

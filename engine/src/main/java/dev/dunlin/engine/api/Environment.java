@@ -102,5 +102,18 @@ public record Environment(
 
     /** What an owned shard or a shadow has stored between two cuts. Called on the event loop. */
     default void cut(ShardId shard, LsmTree.Checkpoint delta) {}
+
+    /** This node has taken a step with one route of an epoch. Called on the event loop. */
+    default void stepped(long epoch, int route, RouteStep step) {}
+  }
+
+  /** What a node does with each route of an epoch. */
+  public enum RouteStep {
+    /** It has asked its guests for their part. */
+    ASKED,
+    /** One of its shards has sent its part. */
+    SENT,
+    /** It has every shard's part. */
+    RECEIVED
   }
 }

@@ -8,6 +8,7 @@ import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.serve.ClientServer;
@@ -444,6 +445,11 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void log(String line) {
       LOG.log(Level.INFO, line);
+    }
+
+    @Override
+    public void stepped(long epoch, int route, Environment.RouteStep step) {
+      new EpochStepEvent(epoch, step.name(), Routes.label(route)).commit();
     }
 
     @Override

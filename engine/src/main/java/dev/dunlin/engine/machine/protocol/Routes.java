@@ -44,6 +44,20 @@ public final class Routes {
     return route < switchRound(SWITCH_ROUNDS_MAX);
   }
 
+  /** A name for people. */
+  public static String label(int route) {
+    return switch (route) {
+      case BARRIER -> "barrier";
+      case HANDSHAKE -> "handshake";
+      case WRITES -> "writes";
+      case WRITE_OUTCOMES -> "outcomes";
+      default ->
+          route >= 0
+              ? "exchange " + route
+              : isOfSwitch(route) ? "switch" : "feed " + (FIRST_STAGE_FEED - route);
+    };
+  }
+
   /** The route that takes a stage's changes to the nodes with subscribers. */
   public static int feedOf(int stage) {
     return FIRST_STAGE_FEED - stage;
