@@ -7,7 +7,6 @@ import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.engine.machine.catalog.ViewChange;
-import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -79,7 +78,7 @@ final class ViewStates {
     return epochCatalog.catalog().relations().stream()
         .filter(Relation.View.class::isInstance)
         .anyMatch(view ->
-            epochCatalog.catalog().level() != Level.NEWEST
+            !epochCatalog.catalog().level().trustsViews()
                 || suspensionOf(view.id(), epochCatalog)
                     .filter(why -> why.reason().equals(Suspension.UPGRADE))
                     .isPresent());
@@ -114,7 +113,7 @@ final class ViewStates {
   static Optional<Suspension> suspension(Query query, boolean latest, EpochCatalog epochCatalog) {
     List<RelationId> relations = Rels.relations(query.rows());
     for (RelationId relation : relations) {
-      if (epochCatalog.catalog().level() != Level.NEWEST
+      if (!epochCatalog.catalog().level().trustsViews()
           && !epochCatalog.catalog().isTable(relation)) {
         // A cluster that stands still has not been able to log its upgrade.
         throw new Suspension(Suspension.UPGRADE, 0, 0, false)

@@ -30,7 +30,7 @@ public final class DataFolder implements Closeable {
   private static final System.Logger LOG = System.getLogger(DataFolder.class.getName());
 
   /** Covers the layout of the folder and of the identity file. The logs carry their own. */
-  private static final int FORMAT_VERSION = 8;
+  private static final int FORMAT_VERSION = 9;
 
   /** Its identity is the same, and its other files are converted as they are used. */
   private static final int OLDEST_FORMAT_VERSION = 4;

@@ -20,7 +20,7 @@ public sealed interface Greeting {
   int TLS_CODE = 0x44554E54;
 
   /** Covers all that nodes send each other. */
-  int WIRE_VERSION = 8;
+  int WIRE_VERSION = 9;
 
   /**
    * The release of the Java runtime's time zone rules. Nodes that differ in it would compute one

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -26,9 +25,6 @@ final class Format7Test {
   private static final List<Address> NODES = Address.loopbackRange(24_481, 3);
   private static final String ANSWERS = "format-7/every-kind.txt";
 
-  /** The first is in the checkpoints, and the second only in the logs. */
-  private static final List<String> SCHEMAS = List.of("saved", "logged");
-
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -40,8 +36,8 @@ final class Format7Test {
       try (Connection connection = cluster.connect(0);
           Statement sql = connection.createStatement()) {
         checkAnswers(sql, ANSWERS);
-        for (String schema : SCHEMAS) {
-          repeatNamedWrites(sql, schema);
+        for (String schema : ScriptedFolders.SCHEMAS) {
+          ScriptedFolders.repeatNamedWrites(sql, schema);
         }
         checkAnswers(sql, ANSWERS);
       }
@@ -49,11 +45,12 @@ final class Format7Test {
       try (Connection connection = cluster.connect(1);
           Statement sql = connection.createStatement()) {
         checkAnswers(sql, ANSWERS);
-        for (String schema : SCHEMAS) {
+        for (String schema : ScriptedFolders.SCHEMAS) {
           sql.execute("SET search_path = " + schema);
-          checkRulesStillHold(sql);
-          checkViewsAndIndexesFollow(sql);
-          checkRights(cluster, schema);
+          ScriptedFolders.checkRulesStillHold(sql);
+          checkFunctionWithABuiltInName(sql);
+          ScriptedFolders.checkViewsAndIndexesFollow(sql);
+          ScriptedFolders.checkRights(cluster, schema);
         }
       }
     }
@@ -68,22 +65,7 @@ final class Format7Test {
         TestCluster cluster = ReleasedFolders.upgrade(directory, NODES, isInterrupted);
         Connection connection = cluster.connect(0);
         Statement sql = connection.createStatement()) {
-      for (String table : List.of("viewed", "replaced", "widened", "indexed")) {
-        assertThat(rows(sql, "SELECT count(*), sum(k) FROM " + table))
-            .containsExactly("6000|2997000");
-      }
-      assertFails(sql, "TABLE unseen", "42P01");
-      assertFails(sql, "TABLE uncommitted", "42P01");
-      assertFails(sql, "INSERT INTO widened VALUES (0, 5000000000)", "22003");
-      assertThat(rows(sql, "TABLE highest")).containsExactly("999");
-      assertThat(rows(sql, "SELECT id FROM indexed WHERE k = 7")).hasSize(6);
-
-      sql.execute("CREATE TABLE unseen (note TEXT)");
-      sql.execute("CREATE MATERIALIZED VIEW uncommitted AS SELECT count(*) FROM viewed");
-      sql.execute("ALTER TABLE widened ALTER k TYPE BIGINT");
-      sql.execute("INSERT INTO widened VALUES (0, 5000000000)");
-      assertThat(rows(sql, "TABLE highest")).containsExactly("5000000000");
-      assertThat(rows(sql, "TABLE total")).containsExactly("2997000");
+      ScriptedFolders.checkNothingIsLeftUnfinished(sql);
     }
   }
 
@@ -103,53 +85,10 @@ final class Format7Test {
     }
   }
 
-  private static void repeatNamedWrites(Statement sql, String schema) throws SQLException {
-    sql.execute("SET write_id = '%s:1'".formatted(schema));
-    assertThat(
-            rows(
-                sql, "INSERT INTO %s.cases (note) VALUES ('named') RETURNING id".formatted(schema)))
-        .containsExactly("103");
-    sql.execute("BEGIN");
-    sql.execute("SET write_id = '%s:2'".formatted(schema));
-    assertThat(sql.executeUpdate("UPDATE %s.wide SET n = n + 1".formatted(schema))).isEqualTo(2);
-    sql.execute("INSERT INTO %s.archive VALUES (9, 9)".formatted(schema));
-    sql.execute("COMMIT");
-  }
-
-  private static void checkRulesStillHold(Statement sql) throws SQLException {
-    assertThat(rows(sql, "INSERT INTO cases (note) VALUES ('new') RETURNING id > 103, step > 51"))
-        .containsExactly("t|t");
-    assertThat(sql.executeUpdate("INSERT INTO orders VALUES (3, 7, '2027-01-04')")).isZero();
-    assertFails(sql, "INSERT INTO orders VALUES (11, 1, '1950-01-01')", "23514");
-    // Only the checks of formats before 7 know no other letters than ASCII's.
-    assertFails(sql, "INSERT INTO people VALUES (2, 'mÜller', 0.5, '{0.5}')", "23514");
-    // This row passed its checks when it was saved, so it must stay open to corrections.
-    assertThat(sql.executeUpdate("UPDATE people SET name = 'meier' WHERE id = 1")).isOne();
-    assertThat(rows(sql, "SELECT euros(NULL), euros(250), last_rate('SEK')"))
-        .containsExactly("|2.50|11.00");
-    // A function that has a built-in one's name is neither passed over nor lost.
+  /** A function that has a built-in one's name is neither passed over nor lost. */
+  private static void checkFunctionWithABuiltInName(Statement sql) throws SQLException {
     assertFails(sql, "SELECT scale(250)", "0A000");
     assertThat(rows(sql, "SELECT saved.scale(250) = 2.5, pg_catalog.scale(250), scale(2.5)"))
         .containsExactly("t|0|1");
-  }
-
-  private static void checkViewsAndIndexesFollow(Statement sql) throws SQLException {
-    sql.execute("DELETE FROM payments WHERE id > 2");
-    sql.execute("UPDATE payments SET card_id = 9, cents = 60 WHERE id = 2");
-    assertThat(rows(sql, "SELECT n, cents FROM daily")).containsExactly("2|97");
-    assertThat(rows(sql, "TABLE converted")).containsExactlyInAnyOrder("1|", "2|10.00");
-    assertThat(rows(sql, "TABLE recent")).containsExactly("2");
-    String lookup = "SELECT id FROM payments WHERE card_id = 9";
-    assertThat(rows(sql, lookup)).containsExactly("2");
-    assertThat(String.join("\n", rows(sql, "EXPLAIN " + lookup))).contains("pay_by_card");
-  }
-
-  private static void checkRights(TestCluster cluster, String schema) throws SQLException {
-    try (Connection connection =
-            DriverManager.getConnection(cluster.jdbcUrl(2).replace("user=admin", "user=ann"));
-        Statement ann = connection.createStatement()) {
-      assertThat(rows(ann, "TABLE %s.daily".formatted(schema))).hasSize(1);
-      assertFails(ann, "TABLE %s.payments".formatted(schema), "42501");
-    }
   }
 }

@@ -197,8 +197,9 @@ class LinksTest {
       assertThat(refusal(greeting(there, Peer.CLUSTER + 1))).contains("another cluster");
       assertThat(refusal(greeting(here, Peer.CLUSTER))).contains("known as " + there);
       byte[] newer = greeting(there, Peer.CLUSTER);
-      newer[Greeting.HEAD_BYTES] = new WireWriter().writeInt(9).toBytes()[0];
-      assertThat(refusal(newer)).contains("wire format 9");
+      newer[Greeting.HEAD_BYTES] =
+          new WireWriter().writeInt(Greeting.WIRE_VERSION + 1).toBytes()[0];
+      assertThat(refusal(newer)).contains("wire format " + (Greeting.WIRE_VERSION + 1));
       byte[] otherZones = greeting(there, Peer.CLUSTER);
       otherZones[new String(otherZones, ISO_8859_1).indexOf(Greeting.ZONE_RULES)] = '1';
       assertThat(refusal(otherZones))

@@ -58,6 +58,14 @@ final class ReleasedFolders {
     }
   }
 
+  /** The folders then stand for ones that are upgraded where they were, and not for copies. */
+  static void unzipInPlace(String resource, Path directory) throws IOException {
+    unzip(resource, directory);
+    for (int node = 0; node < 3; node++) {
+      Files.delete(directory.resolve("node-" + node, "original"));
+    }
+  }
+
   /** An interrupted upgrade has logged its level, and has the old tail in no checkpoint yet. */
   static TestCluster upgrade(Path directory, List<Address> nodes, boolean isInterrupted)
       throws IOException, InterruptedException {

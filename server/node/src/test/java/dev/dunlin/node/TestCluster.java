@@ -75,8 +75,8 @@ public final class TestCluster implements AutoCloseable {
             awaitPorts(addresses),
             new Layout(3, Layout.GRID_WIDTH_DEFAULT, false),
             BuildSettings.DEFAULT);
-    // The writes in a stored folder get older with each day.
-    cluster.lifetimes = new Lifetimes(Duration.ofDays(3650), Lifetimes.DEFAULT.changes());
+    // The writes and changes in a stored folder get older with each day.
+    cluster.lifetimes = new Lifetimes(Duration.ofDays(3650), Duration.ofDays(3650));
     return start(cluster);
   }
 

@@ -8,7 +8,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -72,11 +71,7 @@ final class UpgradedSinksTest {
   }
 
   private static void upgrade(Path directory, Scene scene) throws Exception {
-    ReleasedFolders.unzip("format-7/sinks.zip", directory);
-    for (int node = 0; node < 3; node++) {
-      // They stand for folders that are upgraded in place, and not for copies.
-      Files.delete(directory.resolve("node-" + node, "original"));
-    }
+    ReleasedFolders.unzipInPlace("format-7/sinks.zip", directory);
     try (FileChannel _ = ReleasedFolders.lockPorts("format-7-sinks")) {
       List<String> bodies = new CopyOnWriteArrayList<>();
       HttpServer hook =

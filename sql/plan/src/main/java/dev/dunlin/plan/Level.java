@@ -17,9 +17,10 @@ public enum Level {
   V5(5),
   V6(6),
   V7(7),
-  V8(8);
+  V8(8),
+  V9(9);
 
-  public static final Level NEWEST = V8;
+  public static final Level NEWEST = V9;
 
   private final int number;
 
@@ -29,6 +30,16 @@ public enum Level {
 
   public boolean isAtLeast(Level other) {
     return number >= other.number;
+  }
+
+  /** Whether an upgrade between two levels is the one that brings this level's rules. */
+  public boolean isReachedBy(Level from, Level to) {
+    return !from.isAtLeast(this) && to.isAtLeast(this);
+  }
+
+  /** Whether views run at this level, and keep their state through an upgrade from it. */
+  public boolean trustsViews() {
+    return isAtLeast(V8);
   }
 
   public void write(WireWriter out) {

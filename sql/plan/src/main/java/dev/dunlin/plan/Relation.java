@@ -141,7 +141,10 @@ public sealed interface Relation {
     public static final int FIRST_PLAN_VERSION = 4;
 
     /** Of the views that are defined now. */
-    public static final int PLAN_VERSION = 8;
+    public static final int PLAN_VERSION = 9;
+
+    /** An upgrade keeps the views from this plan version on, and builds the earlier ones again. */
+    public static final int FIRST_KEPT_PLAN_VERSION = 8;
 
     /** Before it, arrays of any elements counted as one type at a replace. */
     private static final int ELEMENTS_SINCE_PLAN_VERSION = 8;

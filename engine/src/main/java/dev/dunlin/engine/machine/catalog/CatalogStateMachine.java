@@ -346,14 +346,22 @@ public final class CatalogStateMachine {
     if (catalog.level().isAtLeast(level)) {
       return;
     }
+    if (!catalog.level().trustsViews()) {
+      upgradeFromBefore8(level, version);
+    }
+    catalog = catalog.with(level);
+    recapped = version;
+  }
+
+  /** Formats 4 to 7 lose their views' state, and have their stored definitions mended. */
+  private void upgradeFromBefore8(Level level, long version) {
     boolean isFromLevel5 = catalog.level() == Level.V5;
-    boolean reachesLevel7 = !catalog.level().isAtLeast(Level.V7) && level.isAtLeast(Level.V7);
+    boolean reachesLevel7 = Level.V7.isReachedBy(catalog.level(), level);
     catalog = viewChanges.distrustAll(catalog.withoutPastVersions(), level, version).with(level);
     if (level.isAtLeast(Level.V8)) {
       catalog = catalog.with(FedColumns.upgraded(catalog.connectors(), catalog.relations()));
       catalog = SinkRules.upgraded(catalog, version);
     }
-    recapped = version;
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.Table table) {
         Relation.Table kept =

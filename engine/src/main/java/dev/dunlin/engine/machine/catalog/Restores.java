@@ -133,13 +133,13 @@ public final class Restores {
   private static boolean canBeRestored(Level level) {
     return switch (level) {
       case V5, V6 -> false;
-      case V7, V8 -> true;
+      case V7, V8, V9 -> true;
     };
   }
 
   /** Does to the saved relations what the upgrade to a level does. */
   static List<Relation> relationsAt(Level level, SavedCatalog saved) {
-    if (saved.level().isAtLeast(level)) {
+    if (!Level.V8.isReachedBy(saved.level(), level)) {
       return saved.relations();
     }
     return Leftovers.mended(saved.relations()).stream()
@@ -159,9 +159,9 @@ public final class Restores {
       }
     }
     Connectors connectors =
-        saved.level().isAtLeast(catalog.level())
-            ? saved.connectors()
-            : FedColumns.upgraded(saved.connectors(), relations);
+        Level.V8.isReachedBy(saved.level(), catalog.level())
+            ? FedColumns.upgraded(saved.connectors(), relations)
+            : saved.connectors();
     // The tables begin anew under their own names, so no version with only some rows can be read.
     return catalog
         .without(catalog.relations())

@@ -346,7 +346,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   }
 
   /**
-   * Takes all state from the views of earlier releases, whose faults left no mark on the views that
+   * Takes all state from the views of formats 4 to 7, whose faults left no mark on the views that
    * they damaged. Each is then built again from its text, unless its own query has suspended it.
    * Such a view keeps its last rows, which nothing could compute again.
    */

@@ -491,7 +491,8 @@ public sealed interface Command {
       case V5 -> encoded[0] == FORMAT_4_WRITE ? Meaning.FORMAT_4 : Meaning.FORMAT_5;
       case V6 -> Meaning.FORMAT_6;
       case V7 -> Meaning.FORMAT_7;
-      case V8 -> Meaning.NEWEST;
+      case V8 -> Meaning.FORMAT_8;
+      case V9 -> Meaning.NEWEST;
     };
   }
 

@@ -3,7 +3,6 @@ package dev.dunlin.engine.machine.shard;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.overlay.Shard;
-import dev.dunlin.plan.Level;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.LsmTree;
@@ -102,7 +101,7 @@ final class CacheWarmer {
     List<Increment> way = goal.manifest().since(base.cut()).orElse(null);
     long bytesMax = INCREMENT_MEMTABLES_MAX * settings.memtableBytes();
     if (way == null
-        || goal.epochCatalog().catalog().level() != Level.NEWEST
+        || !goal.epochCatalog().catalog().level().trustsViews()
         || base.equals(SegmentManifest.EMPTY)
         || way.stream().anyMatch(increment -> increment.segment().length() > bytesMax)) {
       flow.dropCaches();

@@ -557,8 +557,8 @@ public final class ShardWorker {
     /** The upgrade throws their state away, and today's operators might misread it until then. */
     @Override
     public boolean isDistrusted(long epoch, int planVersion) {
-      return planVersion < Relation.View.PLAN_VERSION
-          && rulesOf(epoch).catalog().level() != Level.NEWEST;
+      return planVersion < Relation.View.FIRST_KEPT_PLAN_VERSION
+          && !rulesOf(epoch).catalog().level().trustsViews();
     }
 
     @Override

@@ -202,7 +202,7 @@ final class HorizonSteps {
         && now.catalog().relations().stream()
             .noneMatch(relation ->
                 relation instanceof Relation.View view
-                    && view.planVersion() < Relation.View.PLAN_VERSION
+                    && view.planVersion() < Relation.View.FIRST_KEPT_PLAN_VERSION
                     && now.plan().suspension(view.id()).filter(Suspension::isPassing).isPresent()
                     && now.building().stream().noneMatch(change -> change.replaces(view.id())));
   }

@@ -9,6 +9,7 @@ public enum Meaning {
   FORMAT_5,
   FORMAT_6,
   FORMAT_7,
+  FORMAT_8,
   NEWEST;
 
   private static final ScopedValue<Meaning> CURRENT = ScopedValue.newInstance();
