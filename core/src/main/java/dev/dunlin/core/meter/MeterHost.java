@@ -117,6 +117,9 @@ public class MeterHost {
   /** Nothing that the node may have had to replay will be replayed again. */
   public void noteRecovered() {}
 
+  /** An operator has been given so many rows. A simulated thread takes its time over them. */
+  public void noteRows(int rowCount) {}
+
   /** Notes the operator that this thread is about to run, or with -1 that it runs none. */
   public void running(int operator) {}
 }

@@ -212,6 +212,7 @@ final class PassMeter extends Meter {
 
   void countInput(Running taker, Batch rows) {
     inputRows += rows.size();
+    host.noteRows(rows.size());
     held.allowFor(taker, rows);
   }
 

@@ -56,7 +56,13 @@ public enum Fault {
   /** Reads of one place in a file of checkpoints fail. */
   BAD_SECTOR,
   /** The cluster grows, and then up to two of its earlier nodes get old or empty disks. */
-  ROLL_BACK_GROWN;
+  ROLL_BACK_GROWN,
+  /** Every task, row and message takes a node many times its usual CPU time. */
+  SLOW_CPU,
+  /** A node's link carries few bytes a second, and delays each message. */
+  SLOW_LINK,
+  /** A node is paused again and again, mostly too briefly to be voted out. */
+  STUTTER;
 
   /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
   public static final long FIRST_SEED_OF_ALL_KINDS = 100_000_000;

@@ -1,5 +1,6 @@
 package dev.dunlin.sim.fault;
 
+import dev.dunlin.sim.world.Speed;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.engine.TrafficClass;
@@ -29,6 +30,7 @@ public final class Faults {
   private static final Delay DOWNTIME = new Delay(400_000, 4, 4_000_000);
 
   private static final Delay LASTING = new Delay(4_000_000, 8, 20_000_000);
+  private static final Delay SHORT_PAUSE = new Delay(100_000, 3, 800_000);
   private static final Delay PAUSE = new Delay(3_000_000, 20, 80_000_000);
 
   /** Longer than any time limit of a node, so that one which stops waiting is found out. */
@@ -108,6 +110,9 @@ public final class Faults {
       case ONE_WAY_PARTITION -> last(LASTING, block(oneWay(all.subList(0, some))));
       case BLOCK_LINKS -> blockOneByOne(all.subList(0, Math.min(some, 3)));
       case PAUSE -> last(PAUSE, pause(one));
+      case STUTTER -> stutter(one, random.nextInt(2, 8));
+      case SLOW_CPU -> last(LASTING, slowDown(one, Speed.USUAL.withCpuSlower(drawSlowdown())));
+      case SLOW_LINK -> last(LASTING, slowDown(one, Speed.USUAL.withLinkSlower(8 * drawSlowdown())));
       case STALL_THREAD -> one.process().ifPresent(this::stallThread);
       case CLOCK_JUMP -> one.process().ifPresent(this::moveClock);
       case SLOW_DISK ->
@@ -305,6 +310,28 @@ public final class Faults {
     Optional<NodeProcess> process = machine.process();
     process.ifPresent(NodeProcess::pause);
     return noting(machine + " wakes", () -> process.ifPresent(NodeProcess::resume));
+  }
+
+  private void stutter(Machine machine, int pauses) {
+    if (pauses > 0) {
+      Runnable wake = pause(machine);
+      last(
+          SHORT_PAUSE,
+          () -> {
+            wake.run();
+            last(SHORT_PAUSE, () -> stutter(machine, pauses - 1));
+          });
+    }
+  }
+
+  private long drawSlowdown() {
+    return 1L << random.nextInt(2, 8);
+  }
+
+  private Runnable slowDown(Machine machine, Speed speed) {
+    scheduler.note(() -> machine + " has " + speed);
+    machine.setSpeed(speed);
+    return noting(machine + " is quick again", () -> machine.setSpeed(Speed.UNLIMITED));
   }
 
   private void moveClock(NodeProcess process) {

@@ -18,6 +18,8 @@ public final class Machine {
 
   private static final long UNBOUNDED = 1L << 40;
 
+  final Cable outgoing = new Cable();
+  final Cable incoming = new Cable();
   private final String address;
   private final String zone;
   private final Drive roster = new Drive();
@@ -27,6 +29,7 @@ public final class Machine {
   private final Map<Machine, Long> lossesUnder = new HashMap<>();
   private @Nullable NodeProcess process;
 
+  private Speed speed = Speed.UNLIMITED;
   private long heapBytes = 2L << 30;
   private long diskBytes = UNBOUNDED;
   private long reserveBytes = 64L << 20;
@@ -92,6 +95,15 @@ public final class Machine {
 
   long reserveBytes() {
     return reserveBytes;
+  }
+
+  /** Applies at once, and to its later processes too. */
+  public void setSpeed(Speed next) {
+    speed = next;
+  }
+
+  public Speed speed() {
+    return speed;
   }
 
   /** Applies from its next start. */

@@ -1,5 +1,6 @@
 package dev.dunlin.sim.world;
 
+import dev.dunlin.engine.TrafficClass;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Bytes;
@@ -218,7 +219,31 @@ public final class Network {
   }
 
   private void transmit(Connection connection, Numbered message) {
-    scheduler.after(cluster.layout().message().draw(random), () -> arrive(connection, message));
+    Machine from = connection.link.way.from().machine();
+    Machine to = connection.link.way.to();
+    byte[] bytes = message.message().array();
+    cross(
+        from.outgoing,
+        from.speed(),
+        bytes,
+        () ->
+            scheduler.after(
+                cluster.layout().message().draw(random),
+                () -> cross(to.incoming, to.speed(), bytes, () -> arrive(connection, message))));
+  }
+
+  /** Pings and votes have connections of their own, and so wait behind no rows. */
+  private void cross(Cable cable, Speed speed, byte[] message, Runnable then) {
+    long micros =
+        speed.linkMicros()
+            + (TrafficClass.of(message) == TrafficClass.CONTROL
+                ? 0
+                : cable.takeMicros(scheduler.nowMicros(), message.length, speed));
+    if (micros == 0) {
+      then.run();
+    } else {
+      scheduler.after(micros, then);
+    }
   }
 
   private void arrive(Connection connection, Numbered message) {

@@ -31,13 +31,13 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** One life of a node: the production engine, on queues that stand in for its threads. */
 public final class NodeProcess {
   /** A thread: it runs its tasks in order, each after a random wait. */
   private class Lane implements Loop {
     private final LongSupplier waitMicros;
+    private final Gate busy = new Gate();
     private long lastMicros;
 
     Lane(LongSupplier waitMicros) {
@@ -46,8 +46,19 @@ public final class NodeProcess {
 
     @Override
     public void execute(Runnable task) {
-      lastMicros = Math.max(lastMicros, scheduler.nowMicros() + waitMicros.getAsLong());
-      after(lastMicros - scheduler.nowMicros(), task);
+      cpu.whenSpent(() -> {
+        lastMicros = Math.max(lastMicros, scheduler.nowMicros() + waitMicros.getAsLong());
+        after(lastMicros - scheduler.nowMicros(), () -> busy.pass(() -> runCharged(task)));
+      });
+    }
+
+    private void runCharged(Runnable task) {
+      cpu.run(
+          busy,
+          () -> {
+            cpu.spend(machine.speed().taskNanos());
+            task.run();
+          });
     }
 
     /** Adds to the time that the queued tasks take. */
@@ -84,11 +95,7 @@ public final class NodeProcess {
       occupy(micros);
       super.execute(() -> {
         unreadMicros = micros;
-        if (meters == null) {
-          task.run();
-        } else {
-          meters.during(task);
-        }
+        meters.during(task);
         unreadMicros = 0;
       });
     }
@@ -102,6 +109,7 @@ public final class NodeProcess {
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final Cpu cpu = new Cpu(this::after);
   private final Lane eventLoop;
   private final Lane membershipThread;
   private final MemoryScratch cold;
@@ -120,7 +128,13 @@ public final class NodeProcess {
   private long linkBacklogBytes;
   private long workerLagMicros;
   private long workerTaskMicros;
-  private @Nullable MeterHost meters;
+  private MeterHost meters =
+      new MeterHost(MeterHost.current().statementMemory()) {
+        @Override
+        public void noteRows(int rowCount) {
+          cpu.spend(rowCount * machine.speed().rowNanos());
+        }
+      };
 
   /** A task runs at the end of its time, so its first reading of the clock is this much earlier. */
   private long unreadMicros;
@@ -164,7 +178,7 @@ public final class NodeProcess {
             cluster.memoryOf(machine),
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
-            () -> 0,
+            () -> cpu.totalMillis() / workers.size(),
             () -> 0,
             () -> collectorMillis,
             new Observer());
@@ -341,7 +355,10 @@ public final class NodeProcess {
       membershipMail.pass(
           () -> membershipThread.execute(() -> engine.receiveControl(from.address(), message)));
     } else {
-      eventLoop.execute(() -> engine.receive(from.address(), message));
+      eventLoop.execute(() -> {
+        cpu.spend(message.length * machine.speed().receivedByteNanos());
+        engine.receive(from.address(), message);
+      });
     }
   }
 
@@ -414,7 +431,7 @@ public final class NodeProcess {
   private final class Wires implements Environment.Network {
     @Override
     public void send(String address, byte[] message) {
-      cluster.network().send(NodeProcess.this, address, message);
+      cpu.whenSpent(() -> cluster.network().send(NodeProcess.this, address, message));
     }
 
     @Override
@@ -424,7 +441,7 @@ public final class NodeProcess {
 
     @Override
     public long waitingBytes() {
-      return linkBacklogBytes;
+      return linkBacklogBytes + machine.outgoing.waitingBytes(scheduler.nowMicros(), machine.speed());
     }
   }
 

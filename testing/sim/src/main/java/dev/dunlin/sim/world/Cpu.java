@@ -1,0 +1,48 @@
+package dev.dunlin.sim.world;
+
+import java.util.function.BiConsumer;
+
+/**
+ * Makes the tasks of one process take time. A task runs in an instant, and says meanwhile what it
+ * costs. Its effects then wait for the time that it had spent, and its thread for the total.
+ */
+final class Cpu {
+  private final BiConsumer<Long, Runnable> afterMicros;
+  private long taskNanos;
+  private long totalNanos;
+
+  Cpu(BiConsumer<Long, Runnable> afterMicros) {
+    this.afterMicros = afterMicros;
+  }
+
+  /** Runs a task, and keeps its thread's gate shut for as long as it has cost. */
+  void run(Gate thread, Runnable task) {
+    task.run();
+    long micros = taskNanos / 1_000;
+    taskNanos = 0;
+    if (micros > 0) {
+      thread.shut();
+      afterMicros.accept(micros, thread::open);
+    }
+  }
+
+  /** Call within a task. */
+  void spend(long nanos) {
+    taskNanos += nanos;
+    totalNanos += nanos;
+  }
+
+  /** Does something that another thread or node can see, once the running task has got that far. */
+  void whenSpent(Runnable effect) {
+    if (taskNanos < 1_000) {
+      effect.run();
+    } else {
+      afterMicros.accept(taskNanos / 1_000, effect);
+    }
+  }
+
+  /** What all threads have spent so far. */
+  long totalMillis() {
+    return totalNanos / 1_000_000;
+  }
+}

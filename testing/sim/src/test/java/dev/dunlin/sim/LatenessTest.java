@@ -1,0 +1,147 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.sim.check.Invariant;
+import dev.dunlin.sim.client.Bystander;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Delay;
+import dev.dunlin.sim.world.Layout;
+import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sim.world.Speed;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * How long one bad node keeps the clients of the others waiting, in the shape of a large cluster: a
+ * shard on every third node, and two hops. Times are the simulator's, so they do not depend on the
+ * machine. Each bound is what the design allows today. A change that tolerates more lowers it.
+ */
+class LatenessTest {
+  private static final long MILLI = 1_000;
+  private static final long SECOND = 1_000_000;
+  private static final int NODES = 19;
+  private static final long PHASE_MICROS = 4 * SECOND;
+
+  enum Victim {
+    OWNER,
+    FOLLOWER,
+    /** It keeps no shard, and only serves clients. */
+    SPARE
+  }
+
+  enum Harm {
+    NONE,
+    /** Its operators take 1,000 times as long over a row. */
+    SLOW_ROWS,
+    /** All its work takes 150 times as long. */
+    SLOW_CPU,
+    /** Its link has 2.5 Mbit/s, and adds 20 ms each way. */
+    SLOW_LINK,
+    /** It is paused for 400 ms of each second. */
+    PAUSES,
+    /** It is paused for good, and so voted out. */
+    FREEZE,
+    KILL
+  }
+
+  private final Console console;
+  private final Cluster cluster;
+
+  LatenessTest() {
+    Delay quick = new Delay(100, 1000, 2_000);
+    Delay sync = new Delay(2_000, 1000, 5_000);
+    console =
+        new Console(
+            new Layout(NODES, 3, 1, 1, false, Settings.DEFAULT, quick, sync, quick, 100, 3),
+            new SplittableRandom(1));
+    cluster = console.cluster;
+    cluster.machines().forEach(machine -> machine.setSpeed(Speed.USUAL));
+  }
+
+  /** The bounds are in ms, on the median wait and on the longest. */
+  @ParameterizedTest
+  @CsvSource({
+    "OWNER,    NONE,       50,   90",
+    "OWNER,    SLOW_ROWS, 110,  200",
+    "OWNER,    SLOW_CPU,  220,  350",
+    "OWNER,    SLOW_LINK, 320,  420",
+    "OWNER,    PAUSES,     90,  500",
+    "OWNER,    FREEZE,     90, 1500",
+    "OWNER,    KILL,       50,  500",
+    "FOLLOWER, SLOW_ROWS,  50,   90",
+    "FOLLOWER, SLOW_CPU,   60,  100",
+    "FOLLOWER, SLOW_LINK, 180,  240",
+    "FOLLOWER, PAUSES,     90,  500",
+    "FOLLOWER, FREEZE,     90, 1500",
+    "FOLLOWER, KILL,       50,  500",
+    "SPARE,    SLOW_CPU,   50,   90",
+    "SPARE,    SLOW_LINK, 120,  160",
+    "SPARE,    PAUSES,     90,  500",
+    "SPARE,    FREEZE,     90, 1500",
+    "SPARE,    KILL,       50,  500",
+  })
+  void aBystanderGetsItsResultsInTime(
+      Victim victim, Harm harm, long medianMillisMax, long longestMillisMax) {
+    NodeProcess home = nodesThatAre(Victim.OWNER).getFirst().process().orElseThrow();
+    Bystander.DEFINITIONS.forEach(sql -> console.define(home.database(), sql));
+    Bystander bystander = new Bystander(console.scheduler, home.database());
+    console.scheduler.runFor(PHASE_MICROS);
+
+    long startMicros = console.scheduler.nowMicros();
+    inflict(harm, nodesThatAre(victim).getLast());
+    console.scheduler.runFor(PHASE_MICROS);
+    bystander.stopWriting();
+    console.awaitUntil(bystander::hasAllResults);
+
+    bystander.requireRightResults();
+    Bystander.Waits waits = bystander.waitsSince(startMicros);
+    Invariant.BYSTANDERS_ARE_NOT_KEPT_WAITING.require(
+        waits.medianMillis() <= medianMillisMax && waits.longestMillis() <= longestMillisMax,
+        () -> "%s of a %s gave %s".formatted(harm, victim, waits));
+  }
+
+  private List<Machine> nodesThatAre(Victim role) {
+    Roster roster = cluster.rosters().newest();
+    Ring ring = new Ring(roster);
+    List<Machine> found =
+        roster.members().stream()
+            .filter(member -> roleOf(member, ring) == role)
+            .map(member -> cluster.machine(member.address()))
+            .toList();
+    assertThat(found).as("nodes that are a %s", role).isNotEmpty();
+    return found;
+  }
+
+  private static Victim roleOf(Member member, Ring ring) {
+    if (!ring.ownedBy(member.id()).isEmpty()) {
+      return Victim.OWNER;
+    }
+    return ring.keptBy(member.id()).isEmpty() ? Victim.SPARE : Victim.FOLLOWER;
+  }
+
+  private void inflict(Harm harm, Machine machine) {
+    NodeProcess process = machine.process().orElseThrow();
+    switch (harm) {
+      case NONE -> {}
+      case SLOW_ROWS -> machine.setSpeed(Speed.USUAL.withRowNanos(1_000 * Speed.USUAL.rowNanos()));
+      case SLOW_CPU -> machine.setSpeed(Speed.USUAL.withCpuSlower(150));
+      case SLOW_LINK -> machine.setSpeed(Speed.USUAL.withLinkSlower(400));
+      case PAUSES -> {
+        for (long micros = 0; micros < PHASE_MICROS; micros += SECOND) {
+          console.scheduler.after(micros, process::pause);
+          console.scheduler.after(micros + 400 * MILLI, process::resume);
+        }
+      }
+      case FREEZE -> process.pause();
+      case KILL -> cluster.stop(machine, Cluster.Ending.KILL);
+    }
+  }
+}
