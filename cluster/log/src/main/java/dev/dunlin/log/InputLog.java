@@ -8,6 +8,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Runners;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ public final class InputLog {
   private final Storage storage;
   private final Map<Integer, Role> roles = new HashMap<>();
   private final List<Owner> owners = new ArrayList<>();
+  private final Map<Integer, LogTail> tails = new HashMap<>();
   private @Nullable Post post;
   private long lastAdopted;
   private long routing;
@@ -98,10 +100,13 @@ public final class InputLog {
     for (Shard shard : renewed) {
       beginTerm(shard, roster, self, post);
     }
+    tails.values().removeIf(LogTail::isLost);
     owners.clear();
+    Runners runners = Runners.of(roster);
     for (Shard shard : held) {
       if (roles.get(shard.id().number()) instanceof Owner owner) {
         owner.keepOnly(shard.holders());
+        owner.tellCommitsTo(runners.sparesOf(shard));
         owners.add(owner);
       }
     }
@@ -124,7 +129,8 @@ public final class InputLog {
       }
       roles.put(number, owner);
     } else if (shard.active()) {
-      roles.put(number, new LogFollower(shard, storage, current, advanced));
+      roles.put(
+          number, new LogFollower(shard, storage, current, advanced, () -> passedByTail(number)));
     } else if (shard.owner().equals(self) && shard.complete().contains(self)) {
       roles.put(number, new Custodian(number, storage));
     }
@@ -208,6 +214,30 @@ public final class InputLog {
     return new Lookahead(
         new Cursor(storage, shard.number(), afterEpoch, 0, reading(shard).readable(), false),
         () -> reading(shard).readable());
+  }
+
+  /**
+   * Reads a shard that this node runs as a {@linkplain Runners spare}, from after the last close
+   * that it knows to be committed. Empty until the owner has told it of a commit. It ends any
+   * earlier tail of the shard.
+   */
+  public Optional<LogTail> tail(ShardId shard) {
+    int number = shard.number();
+    if (committedAsFollower(number) == 0) {
+      return Optional.empty();
+    }
+    LogTail tail = new LogTail(storage, number, () -> committedAsFollower(number));
+    Optional.ofNullable(tails.put(number, tail)).ifPresent(LogTail::close);
+    return Optional.of(tail);
+  }
+
+  private long committedAsFollower(int shard) {
+    return roles.get(shard) instanceof LogFollower follower ? follower.committed() : 0;
+  }
+
+  private long passedByTail(int shard) {
+    LogTail tail = tails.get(shard);
+    return tail == null ? Long.MAX_VALUE : tail.passed();
   }
 
   public void pop(ShardId shard) {

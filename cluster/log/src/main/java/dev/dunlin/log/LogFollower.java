@@ -5,6 +5,7 @@ import static dev.dunlin.core.Invariants.check;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps a copy of a shard for its owner: reports it, lends it, trims it, and adds to it. A former
@@ -18,13 +19,16 @@ final class LogFollower implements Role {
   private final Post post;
   private final Runnable advanced;
   private final Intake intake;
+  private final LongSupplier tailPassed;
   private boolean isLevel;
+  private long toldCommitted;
 
   /**
    * Reports at once. Some of that may not be synced, which does no harm: nothing rests on it until
    * the group has synced the opening record that follows.
    */
-  LogFollower(Shard shard, Storage storage, Post post, Runnable advanced) {
+  LogFollower(Shard shard, Storage storage, Post post, Runnable advanced, LongSupplier tailPassed) {
+    this.tailPassed = tailPassed;
     owner = shard.owner();
     this.shard = shard.id().number();
     this.storage = storage;
@@ -40,15 +44,25 @@ final class LogFollower implements Role {
     return isLevel;
   }
 
+  /** The last record of this copy that is known to be committed, or 0. */
+  long committed() {
+    return Math.min(toldCommitted, intake.matched());
+  }
+
   @Override
   public void receive(NodeId from, Note note) {
     check(from.equals(owner), "node %d does not own shard %d", from.number(), shard);
+    long committedBefore = committed();
     switch (note) {
+      case Note.Committed word -> toldCommitted = Math.max(toldCommitted, word.index());
       case Note.Fetch fetch -> lend(fetch.first());
       case Note.Records records -> take(records.records());
       case Note.Trim trim -> acknowledgeIf(intake.take(trim.base()));
       case Note.Report _, Note.Synced _ ->
           throw new IllegalStateException("a note for an owner came to a replica");
+    }
+    if (committed() > committedBefore) {
+      advanced.run();
     }
   }
 
@@ -78,7 +92,7 @@ final class LogFollower implements Role {
         shard,
         () -> {
           post.send(owner, new Note.Synced(shard, matched));
-          recordIndex.release(matched);
+          recordIndex.release(Math.min(matched, tailPassed.getAsLong()));
           if (hasOpening && !isLevel) {
             isLevel = true;
             advanced.run();

@@ -21,6 +21,9 @@ sealed interface Note {
   /** Replica to owner: I have synced your records up to this index. */
   record Synced(int shard, long index) implements Note {}
 
+  /** Owner to a replica that runs the shard: my records up to this index are committed. */
+  record Committed(int shard, long index) implements Note {}
+
   /** Owner to replica: my log starts after this base. */
   record Trim(int shard, Base base) implements Note {}
 
@@ -33,6 +36,7 @@ sealed interface Note {
       case 3 -> new Fetch(shard, in.readLong());
       case 4 -> new Records(shard, in.readList(LogRecord::read));
       case 5 -> new Synced(shard, in.readLong());
+      case 6 -> new Committed(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of log message " + code);
     };
   }
@@ -45,6 +49,7 @@ sealed interface Note {
       case Fetch fetch -> out.writeByte(3).writeLong(fetch.first());
       case Records records -> out.writeByte(4).writeList(records.records(), LogRecord::write);
       case Synced synced -> out.writeByte(5).writeLong(synced.index());
+      case Committed committed -> out.writeByte(6).writeLong(committed.index());
     }
   }
 }

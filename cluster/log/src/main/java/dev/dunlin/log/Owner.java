@@ -66,6 +66,9 @@ final class Owner implements Role, Reading {
   private long deferredCloses;
   private long trimWanted;
 
+  /** The followers that run the shard, and so hear of each commit at once. */
+  private List<NodeId> spares = List.of();
+
   Owner(Shard shard, Roster roster, Storage storage, Post post, Runnable advanced) {
 
     this.shard = shard.id().number();
@@ -94,6 +97,10 @@ final class Owner implements Role, Reading {
   /** Formers may be let go within a term. */
   void keepOnly(List<NodeId> holders) {
     mates.retainAll(holders);
+  }
+
+  void tellCommitsTo(List<NodeId> followers) {
+    spares = followers;
   }
 
   @Override
@@ -191,7 +198,7 @@ final class Owner implements Role, Reading {
       case Note.Report report -> recovery.hear(from, report.summary());
       case Note.Records fetched -> recovery.take(fetched.records());
       case Note.Synced word -> acknowledge(from, word.index());
-      case Note.Fetch _, Note.Trim _ ->
+      case Note.Fetch _, Note.Trim _, Note.Committed _ ->
           throw new IllegalStateException("a note for a replica came to an owner");
     }
   }
@@ -277,6 +284,7 @@ final class Owner implements Role, Reading {
     if (everywhere > committed && everywhere >= opening) {
       committed = everywhere;
       recordIndex.noteCommitted(new Mark(storage.term(shard), committed));
+      spares.forEach(spare -> post.send(spare, new Note.Committed(shard, committed)));
       doDeferred();
       advanced.run();
     }

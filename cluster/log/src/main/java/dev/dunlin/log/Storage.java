@@ -101,6 +101,11 @@ final class Storage {
     return recordIndexs.computeIfAbsent(shard, _ -> new RecordIndex());
   }
 
+  /** Whether this is still its copy of the shard. */
+  boolean holds(int shard, RecordIndex recordIndex) {
+    return recordIndex.equals(recordIndexs.get(shard));
+  }
+
   void discard(int shard) {
     if (recordIndexs.remove(shard) != null) {
       writeManifest();

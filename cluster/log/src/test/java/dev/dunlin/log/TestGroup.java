@@ -5,6 +5,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.MemoryDisk;
+import dev.dunlin.overlay.LargeLayout;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -25,6 +26,8 @@ import java.util.function.Consumer;
  * message back until its roster is adopted, but leaves it to the log to drop those of old rosters.
  */
 final class TestGroup {
+  private static final LargeLayout WITH_SPARES = new LargeLayout(0, 1, 3);
+
   /** One node: a disk that lasts, and the log of its current process. */
   final class Node implements InputLog.Outbox {
     final NodeId id;
@@ -142,6 +145,9 @@ final class TestGroup {
   private final Limits limits;
   private Roster newest;
 
+  /** Whether the followers in later rosters run their shards. */
+  boolean hasSpares;
+
   TestGroup(long seed, int nodeCount, Limits limits) {
     random = new Random(seed);
     this.limits = limits;
@@ -170,7 +176,7 @@ final class TestGroup {
     }
     Roster before = newest == null ? new Roster(1, 0, members, List.of(), 32, false, 0) : newest;
     Roster next = new Roster(1, before.number() + 1, members, shards, 32, false, nodes.size());
-    newest = Terms.assign(before, next, losses);
+    newest = Terms.assign(before, hasSpares ? next.foundedAs(1, WITH_SPARES) : next, losses);
     return newest;
   }
 
@@ -214,14 +220,17 @@ final class TestGroup {
   static List<String> drain(InputLog log, ShardId shard, int countMax) {
     List<String> entries = new ArrayList<>();
     while (entries.size() < countMax && log.peek(shard) != null) {
-      entries.add(
-          switch (log.peek(shard)) {
-            case Entry.Input input ->
-                input.epoch() + ":" + new String(input.payload(), StandardCharsets.UTF_8);
-            case Entry.Close close -> close.epoch() + " closed";
-          });
+      entries.add(textOf(log.peek(shard)));
       log.pop(shard);
     }
     return entries;
+  }
+
+  static String textOf(Entry entry) {
+    return switch (entry) {
+      case Entry.Input input ->
+          input.epoch() + ":" + new String(input.payload(), StandardCharsets.UTF_8);
+      case Entry.Close close -> close.epoch() + " closed";
+    };
   }
 }

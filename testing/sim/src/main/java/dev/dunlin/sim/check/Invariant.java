@@ -86,8 +86,8 @@ public enum Invariant {
   /** A cluster of five or more serves again without a node that has failed, and stays so. */
   ONE_FAILURE_IS_RIDDEN_OUT,
   /**
-   * While one node is slow, paused or dead, a client of another gets the result of each write within
-   * the bound that the run states for that kind of victim.
+   * While one node is slow, paused or dead, a client of another gets the result of each write
+   * within the bound that the run states for that kind of victim.
    */
   BYSTANDERS_ARE_NOT_KEPT_WAITING,
 

@@ -161,9 +161,11 @@ public final class Bystander {
   /** One failure of another node must fail none of its calls. */
   private <T> void await(CompletableFuture<T> answer, Consumer<T> done) {
     var _ =
-        answer.thenAccept(done).exceptionally(failure -> {
-          scheduler.abort(failure);
-          return null;
-        });
+        answer
+            .thenAccept(done)
+            .exceptionally(failure -> {
+              scheduler.abort(failure);
+              return null;
+            });
   }
 }

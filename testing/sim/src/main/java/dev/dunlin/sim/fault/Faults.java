@@ -1,6 +1,5 @@
 package dev.dunlin.sim.fault;
 
-import dev.dunlin.sim.world.Speed;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.engine.TrafficClass;
@@ -13,6 +12,7 @@ import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Scheduler;
+import dev.dunlin.sim.world.Speed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,7 +112,8 @@ public final class Faults {
       case PAUSE -> last(PAUSE, pause(one));
       case STUTTER -> stutter(one, random.nextInt(2, 8));
       case SLOW_CPU -> last(LASTING, slowDown(one, Speed.USUAL.withCpuSlower(drawSlowdown())));
-      case SLOW_LINK -> last(LASTING, slowDown(one, Speed.USUAL.withLinkSlower(8 * drawSlowdown())));
+      case SLOW_LINK ->
+          last(LASTING, slowDown(one, Speed.USUAL.withLinkSlower(8 * drawSlowdown())));
       case STALL_THREAD -> one.process().ifPresent(this::stallThread);
       case CLOCK_JUMP -> one.process().ifPresent(this::moveClock);
       case SLOW_DISK ->

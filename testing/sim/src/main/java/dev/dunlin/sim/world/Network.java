@@ -1,9 +1,9 @@
 package dev.dunlin.sim.world;
 
-import dev.dunlin.engine.TrafficClass;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.engine.api.SendWindow;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -441,7 +441,8 @@ public final class NodeProcess {
 
     @Override
     public long waitingBytes() {
-      return linkBacklogBytes + machine.outgoing.waitingBytes(scheduler.nowMicros(), machine.speed());
+      return linkBacklogBytes
+          + machine.outgoing.waitingBytes(scheduler.nowMicros(), machine.speed());
     }
   }
 
