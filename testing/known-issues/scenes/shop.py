@@ -1,11 +1,7 @@
 """Debezium's events for the tables a and b of the connector shop, with no connector."""
 
-import json
-import random
 import signal
 from contextlib import contextmanager
-
-from confluent_kafka import Producer
 
 from scenes.old import old_launcher
 
@@ -42,33 +38,6 @@ class Shop:
     def commit(self, transaction, table, op, n):
         self.event(transaction, table, op, n)
         self.end(transaction, table)
-
-    def move_rows(self, rows, is_shuffled=True):
-        """Fills b, and then moves all its rows to a."""
-        step, producer, keys = 500, Producer(self.kafka.client), list(range(1, rows + 1))
-        transactions = iter(range(1, 1 << 20))
-
-        def commit(some, *changes):
-            number = next(transactions)
-            for table, op in changes:
-                for order, key in enumerate(some, 1):
-                    lsn = 10_000 * number + order + step * (table == "a")
-                    source = {"connector": "other", "name": "shop", "db": "shop", "schema": "public", "table": table}
-                    source |= {"txId": number, "sequence": f'["{10_000 * number}","{lsn}"]'}
-                    event = {"op": op, "before" if op == "d" else "after": {"id": key, "n": 1}, "source": source}
-                    event["transaction"] = {"id": f"{number}:{lsn}", "data_collection_order": order}
-                    producer.produce(self.prefix + table, json.dumps(event), json.dumps({"id": key}))
-            counts = [{"data_collection": f"public.{table}", "event_count": len(some)} for table, _ in changes]
-            end = {"status": "END", "id": f"{number}:9", "data_collections": counts}
-            producer.produce("shop.transaction", json.dumps(end))
-            assert producer.flush(60) == 0
-
-        for first in range(0, rows, step):
-            commit(keys[first : first + step], ("b", "c"))
-        if is_shuffled:
-            random.Random(1).shuffle(keys)
-        for first in range(0, rows, step):
-            commit(keys[first : first + step], ("b", "d"), ("a", "c"))
 
 
 @contextmanager

@@ -82,28 +82,23 @@ class DebeziumTest {
 
   @Test
   void aTruncateThatCannotBePlacedStallsTheSourceAndDeletesNothing(Rig rig) throws Exception {
-    Feed spread = new Feed(rig, "spread", false, 2, 2, "");
-    Feed shared = new Feed(rig, "shared", false, 1, 2, "");
-    rig.createTopic("sharer", 1);
-    rig.sql("CREATE SOURCE sharer INTO shared WITH (%s)".formatted(rig.options("sharer")));
-    for (Feed feed : List.of(spread, shared)) {
-      feed.event(1, "c", null, "{'id':1}");
-      feed.event(null, "t", null, null);
-      feed.event(2, "c", null, "{'id':2}");
-      String skip = "ALTER SOURCE %s SET (start_offsets = '0:2')".formatted(feed.name());
-      Rig.await(
-          () ->
-              rig
-                  .sql(
-                      "SELECT state, last_error FROM dunlin.sources WHERE kafka_partition = 0 AND name = '%s'"
-                          .formatted(feed.name()))
-                  .stream()
-                  .anyMatch(row -> row.startsWith("stalled|") && row.endsWith(skip)),
-          true);
-      assertThat(rig.sql("SELECT id FROM " + feed.name())).containsExactly("1");
-      rig.sql(skip);
-      rig.awaitRows("SELECT id FROM " + feed.name() + " ORDER BY id", "1", "2");
-    }
+    Feed feed = new Feed(rig, "spread", false, 2, 2, "");
+    feed.event(1, "c", null, "{'id':1}");
+    feed.event(null, "t", null, null);
+    feed.event(2, "c", null, "{'id':2}");
+    String skip = "ALTER SOURCE %s SET (start_offsets = '0:2')".formatted(feed.name());
+    Rig.await(
+        () ->
+            rig
+                .sql(
+                    "SELECT state, last_error FROM dunlin.sources WHERE kafka_partition = 0 AND name = '%s'"
+                        .formatted(feed.name()))
+                .stream()
+                .anyMatch(row -> row.startsWith("stalled|") && row.endsWith(skip)),
+        true);
+    assertThat(rig.sql("SELECT id FROM " + feed.name())).containsExactly("1");
+    rig.sql(skip);
+    rig.awaitRows("SELECT id FROM " + feed.name() + " ORDER BY id", "1", "2");
   }
 
   @Test

@@ -175,7 +175,12 @@ class DebeziumTransactionsTest {
       rig.createTopic(name + ".transaction", 1);
       return new Upstream(
           Feed.create(
-              rig, name, 1, "(id INT PRIMARY KEY, n SMALLINT)", ", format = 'debezium'" + options));
+              rig,
+              name,
+              1,
+              "(id INT PRIMARY KEY, n SMALLINT)",
+              ", format = 'debezium', topic_prefix = '%s', database_table = 't'%s"
+                  .formatted(name, options)));
     }
 
     List<String> shown() throws SQLException {

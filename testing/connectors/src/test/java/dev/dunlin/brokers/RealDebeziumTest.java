@@ -22,8 +22,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * PostgreSQL, Debezium in Kafka Connect, a broker and nodes. The sources check nothing, so that
- * they meet every kind of event. {@link UpstreamChecksTest} has those that do.
+ * PostgreSQL, Debezium in Kafka Connect, a broker and nodes. The sources skip all checks that they
+ * may, so that they meet every kind of event. {@link UpstreamChecksTest} has those that do.
  */
 @ExtendWith(SharedRig.class)
 @Timeout(600)
@@ -52,9 +52,7 @@ class RealDebeziumTest {
           "wide_arrays",
           "reborn",
           "emptied",
-          "by_index",
           "by_row",
-          "deferred",
           "long_keys");
 
   /** For each table that must equal PostgreSQL's, the columns as both can show them. */
@@ -69,8 +67,6 @@ class RealDebeziumTest {
           "emptied",
           "*",
           "by_row",
-          "*",
-          "deferred",
           "*",
           "long_keys",
           "*");
@@ -89,8 +85,8 @@ class RealDebeziumTest {
         awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().containsAll(topics));
         for (String table : TABLES) {
           rig.sql(
-              "CREATE SOURCE %s INTO %s WITH (%s, format = 'debezium', unchecked = 'all'%s)"
-                  .formatted(table, table, rig.options(topic(table)), optionsOf(table)));
+              "CREATE SOURCE %s INTO %s WITH (%s, format = 'debezium'%s)"
+                  .formatted(table, table, rig.options(topic(table)), optionsOf(table, login)));
         }
         Rig.rows(postgres, "INSERT INTO nulls (id) VALUES (9)");
         awaitWhileAlive(connect, this::hasStreamed);
@@ -101,9 +97,7 @@ class RealDebeziumTest {
       long first = sendChanges(rig, postgres, login, withPlaceholders(), 100);
       // A change that comes again may find its row gone, and is then listed.
       for (String table : Lists.concat(List.copyOf(COMPARED.keySet()), List.of("toasted"))) {
-        assertThat(rig.sql("SELECT reason FROM " + table + "_rejects"))
-            .as(table)
-            .hasSize(table.equals("deferred") ? 3 : 0);
+        assertThat(rig.sql("SELECT reason FROM " + table + "_rejects")).as(table).isEmpty();
       }
       long second = sendChanges(rig, postgres, login, withOwnIdentities(), 101);
       long third = sendChanges(rig, postgres, login, withPlaceholders(), 102);
@@ -111,20 +105,6 @@ class RealDebeziumTest {
           .as("records that were sent a third time")
           .isGreaterThanOrEqualTo(300);
       assertThat(second - first).as("records that were sent again").isGreaterThanOrEqualTo(300);
-
-      // Older events come again, with arrays that were left out. So conversions must not fail.
-      Path lenient = lenientWith(RESELECT + SET_FULL);
-      try (Jvm connect = KafkaConnect.start(folder, rig, lenient, NEVER_MILLIS, login)) {
-        String identity = "SELECT relreplident FROM pg_class WHERE relname = 'by_index'";
-        awaitWhileAlive(connect, () -> Rig.rows(postgres, identity).equals(List.of("f")));
-        Rig.rows(
-            postgres, "DELETE FROM by_index WHERE id = 0; UPDATE by_index SET id = 3 WHERE id = 2");
-        awaitWhileAlive(
-            connect,
-            () ->
-                rig.sql("SELECT id FROM by_index WHERE id < 100 ORDER BY id")
-                    .equals(List.of("1", "3")));
-      }
     }
   }
 
@@ -165,8 +145,8 @@ class RealDebeziumTest {
           String its = "whole.public." + table;
           awaitWhileAlive(connect, () -> rig.admin.listTopics().names().get().contains(its));
           rig.sql(
-              "CREATE SOURCE whole_%1$s INTO whole_%1$s WITH (%2$s, format = 'debezium', unchecked = 'all'%3$s)"
-                  .formatted(table, rig.options(its), optionsOf(table)));
+              "CREATE SOURCE whole_%1$s INTO whole_%1$s WITH (%2$s, format = 'debezium'%3$s)"
+                  .formatted(table, rig.options(its), optionsOf(table, login)));
         }
         Rig.rows(postgres, "INSERT INTO whole (id, code) VALUES (9, 'streamed')");
         awaitWhileAlive(connect, this::hasStreamed);
@@ -185,12 +165,22 @@ class RealDebeziumTest {
     }
   }
 
-  private static String optionsOf(String table) {
-    return switch (table) {
-      case "reborn" -> ", timestamp_column = 'at'";
-      case "by_index" -> ", skip_corrections = 'all'";
-      default -> "";
-    };
+  /** Only the database can tell that a delete of the key 0 is true. */
+  private static String optionsOf(String table, Map<String, String> login) {
+    return table.equals("reborn")
+        ? ", timestamp_column = 'at', unchecked = 'connector, transactions', "
+            + databaseOptions(login)
+        : ", unchecked = 'all'";
+  }
+
+  static String databaseOptions(Map<String, String> login) {
+    return "database = '%s:%s/%s', database_username = '%s', database_password = '%s'"
+        .formatted(
+            login.get("PGHOST"),
+            login.get("PGPORT"),
+            login.get("PGDATABASE"),
+            login.get("PGUSER"),
+            login.get("PGPASSWORD"));
   }
 
   private static List<String> differingTables(Rig rig, Connection postgres, String prefix)
@@ -213,16 +203,11 @@ class RealDebeziumTest {
         && new String(Files.readAllBytes(offsets), UTF_8).contains("lsn_proc");
   }
 
-  /** The example, for tables that keep their replica identities. */
+  /** The example for tables that keep their replica identities. It fails at no conversion. */
   private Path withOwnIdentities() throws IOException {
-    return lenientWith(RESELECT);
-  }
-
-  /** The example with more settings, and without the one that fails at a conversion. */
-  private Path lenientWith(String settings) throws IOException {
     return Files.write(
         Files.createTempFile(folder, "connector", ".properties"),
-        (Files.readString(EXAMPLE) + settings)
+        (Files.readString(EXAMPLE) + RESELECT)
             .lines()
             .filter(line -> !line.startsWith(CONVERSION))
             .toList());
@@ -244,7 +229,7 @@ class RealDebeziumTest {
       for (String table : List.of("unfit", "nulls", "kinds", "toasted", "wide_arrays", "emptied")) {
         Rig.rows(postgres, "INSERT INTO %s (id) VALUES (%d)".formatted(table, lastId));
       }
-      for (String table : List.of("reborn", "by_index", "by_row", "deferred")) {
+      for (String table : List.of("reborn", "by_row")) {
         Rig.rows(
             postgres, "INSERT INTO %s VALUES (%d, '%d')".formatted(table, 900 + lastId, lastId));
       }
@@ -277,14 +262,6 @@ class RealDebeziumTest {
     // No column of Dunlin's holds a NaN decimal or an infinite time.
     assertThat(rig.sql("SELECT * FROM unfit WHERE id < 100")).isEmpty();
     assertThat(rig.sql("SELECT count(DISTINCT key) FROM unfit_rejects")).containsExactly("12");
-
-    // PostgreSQL does not send the deleted row's key, so that row stays, and no other goes.
-    assertThat(rig.sql("SELECT * FROM by_index WHERE id < 100 ORDER BY id"))
-        .containsExactly("0|zero|0", "1|one|1", "2|deux|2");
-    assertThat(rig.sql("SELECT DISTINCT reason FROM by_index_rejects"))
-        .singleElement()
-        .asString()
-        .contains("REPLICA IDENTITY DEFAULT or FULL");
   }
 
   static void awaitWhileAlive(Jvm connect, Callable<Boolean> isDone) throws Exception {

@@ -155,8 +155,16 @@ final class Rig implements AutoCloseable {
     return "brokers = '%s', topic = '%s'".formatted(brokers.addresses(), topic);
   }
 
-  /** A source that is named after its topic, into the table of that name. */
-  void createSource(String name, String more) throws SQLException {
+  /**
+   * A source that is named after its topic, into the table of that name. Unless its options name a
+   * connector, Debezium's events are taken to come from a program that has no transactions.
+   */
+  void createSource(String name, String given) throws SQLException {
+    boolean isUntold =
+        given.contains("'debezium'")
+            && !given.contains("topic_prefix")
+            && !given.contains("unchecked");
+    String more = isUntold ? given + ", unchecked = 'transactions'" : given;
     sql("CREATE SOURCE %s INTO %s WITH (%s%s)".formatted(name, name, options(name), more));
   }
 

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -117,210 +115,6 @@ class SourceFamilyTest {
   }
 
   @Test
-  void aRowThatMovesBetweenTwoSourcesOfOneTableStays(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "merged", 1);
-    rig.sql("DROP SOURCE merged_b");
-    rig.sql(
-        "CREATE SOURCE merged_too INTO merged_a WITH (%s, format = 'debezium')"
-            .formatted(rig.options(shop.topic("b"))));
-    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.end(1, 1, 0));
-    for (int n = 2; n <= 13; n++) {
-      shop.send(
-          shop.event(n % 2 == 0 ? "a" : "b", 0, n, 1, 1, n - 1).asDelete().at(1),
-          shop.event(n % 2 == 0 ? "b" : "a", 0, n, 1, 1, n).at(2),
-          shop.end(n, 1, 1));
-      rig.awaitRows("SELECT count(*) FROM merged_a WHERE n = " + n, "1");
-    }
-  }
-
-  @Test
-  void soDoesOneThatMovesInTwoTransactions(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "handed", 1);
-    rig.sql("DROP SOURCE handed_b");
-    rig.sql(
-        "CREATE SOURCE handed_too INTO handed_a WITH (%s, format = 'debezium')"
-            .formatted(rig.options(shop.topic("b"))));
-    // A bad correction keeps the first source from its delete.
-    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.end(1, 1, 0));
-    shop.send(shop.event("a", 0, 2, 1, 1, 50_000), shop.end(2, 1, 0));
-    shop.send(shop.event("a", 0, 3, 1, 1, 1).asDelete(), shop.end(3, 1, 0));
-    int last = 400;
-    for (int n = 4; n <= last; n++) {
-      boolean isOfB = n % 4 < 2;
-      Message event = shop.event(isOfB ? "b" : "a", 0, n, 1, 1, n);
-      shop.send(n % 2 == 0 ? event : event.asDelete(), shop.end(n, isOfB ? 0 : 1, isOfB ? 1 : 0));
-    }
-    String error = shop.awaitError("a", "skip_corrections");
-    assertThat(rig.sql("TABLE handed_a")).containsExactly("1|1");
-    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
-    rig.awaitRows(
-        "SELECT sum(next_offset) FROM dunlin.sources WHERE name LIKE 'handed%'", "" + last);
-    assertThat(rig.sql("TABLE handed_a")).containsExactly("1|" + last);
-  }
-
-  @Test
-  void andOneThatIsInsertedFirstOrWhoseDeleteComesLate(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "belated", 1);
-    rig.sql("DROP SOURCE belated_b");
-    shop.createRival("belated_too");
-    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.event("a", 0, 1, 2, 2, 1), shop.end(1, 2, 0));
-    shop.send(
-        shop.event("b", 0, 2, 1, 1, 2).at(1),
-        shop.event("a", 0, 2, 1, 1, 1).asDelete().at(2),
-        shop.end(2, 1, 1));
-    shop.send(shop.event("b", 0, 4, 1, 2, 4), shop.end(4, 0, 1));
-    rig.awaitRows("SELECT n FROM belated_a WHERE id = 2", "4");
-    shop.send(shop.event("a", 0, 3, 1, 2, 1).asDelete(), shop.end(3, 1, 0));
-    shop.send(shop.event("a", 0, 5, 1, 9, 5), shop.end(5, 1, 0));
-    rig.awaitRows("SELECT n FROM belated_a WHERE id = 9", "5");
-    assertThat(rig.sql("TABLE belated_a ORDER BY id")).containsExactly("1|2", "2|4", "9|5");
-  }
-
-  @Test
-  void aNewSourcesOldEventsLeaveTheRowsThatHaveMovedOn(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "newcomer", 2);
-    rig.sql("DROP SOURCE newcomer_b");
-    for (int id = 1; id <= 5; id++) {
-      shop.send(shop.event("b", 0, 1, id, id, 1));
-    }
-    shop.send(shop.end(1, 0, 5));
-    // 1 to 3 move to a, and 3 comes back. Compaction has left only the tombstone of 4's delete.
-    shop.send(new Message(shop.topic("b"), 0, "{'id':4}", null));
-    shop.send(shop.event("b", 0, 2, 1, 1, 1).asDelete(), shop.end(2, 0, 1));
-    shop.send(shop.event("a", 0, 3, 1, 1, 3), shop.event("a", 0, 3, 2, 4, 3), shop.end(3, 2, 0));
-    for (int id = 2; id <= 3; id++) {
-      shop.send(
-          shop.event("a", 1, 4, id - 1, id, 4), shop.event("b", 0, 4, id - 1, id, 1).asDelete());
-    }
-    shop.send(shop.end(4, 2, 2), shop.event("a", 1, 5, 1, 3, 4).asDelete(), shop.end(5, 1, 0));
-    shop.send(shop.event("b", 0, 6, 1, 3, 6), shop.end(6, 0, 1));
-    shop.send(shop.event("a", 0, 7, 1, 7, 7), shop.end(7, 1, 0));
-    String rows = "TABLE newcomer_a ORDER BY id";
-    rig.awaitRows(rows, "1|3", "2|4", "4|3", "7|7");
-    // Its new readers know only their last events.
-    rig.sql("ALTER SOURCE newcomer_a SET (ignore_fields = 'x')");
-    shop.createRival("newcomer_too");
-    rig.awaitRows(rows, "1|3", "2|4", "3|6", "4|3", "5|1", "7|7");
-
-    rig.sql("DROP SOURCE newcomer_too");
-    rig.awaitRows("SELECT sum(next_offset) FROM dunlin.sources WHERE name = 'newcomer_a'", "6");
-    rig.admin
-        .deleteRecords(
-            Map.of(new TopicPartition(shop.topic("a"), 0), RecordsToDelete.beforeOffset(1)))
-        .all()
-        .get();
-    shop.createRival("newcomer_b");
-    String error = shop.awaitError("b", "could undo later ones that \"newcomer_a\" has saved");
-    assertThat(rig.sql(rows)).containsExactly("1|3", "2|4", "3|6", "4|3", "5|1", "7|7");
-    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
-    rig.awaitRows(rows, "2|4", "3|6", "4|3", "5|1", "7|7");
-  }
-
-  @Test
-  void aNewSourcesRowBeatsALowerRevisionUnlessItHasMoved(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "ranked", 1);
-    rig.sql("DROP SOURCE ranked_a");
-    rig.sql("DROP SOURCE ranked_b");
-    rig.sql("DROP TABLE ranked_a");
-    rig.sql("CREATE TABLE ranked_a (id INT PRIMARY KEY, n INT) WITH (revision = 'n')");
-    shop.send(shop.event("b", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 2, 2, 5), shop.end(1, 0, 2));
-    shop.send(shop.event("b", 0, 2, 1, 2, 5).asDelete(), shop.end(2, 0, 1));
-    shop.send(shop.event("a", 0, 3, 1, 1, 1), shop.event("a", 0, 3, 2, 2, 1), shop.end(3, 2, 0));
-    shop.send(shop.event("b", 0, 4, 1, 9, 9), shop.end(4, 0, 1));
-    shop.createSource("ranked_a", "a", "");
-    rig.awaitRows("TABLE ranked_a ORDER BY id", "1|1", "2|1");
-    shop.createRival("ranked_b");
-    rig.awaitRows("SELECT n FROM ranked_a WHERE id = 9", "9");
-    assertThat(rig.sql("TABLE ranked_a ORDER BY id")).containsExactly("1|5", "2|1", "9|9");
-  }
-
-  @Test
-  void aRowThatMovesInOneTransactionMayBeginAtALowerRevision(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "demoted", 1);
-    rig.sql("DROP SOURCE demoted_a");
-    rig.sql("DROP SOURCE demoted_b");
-    rig.sql("DROP TABLE demoted_a");
-    rig.sql("CREATE TABLE demoted_a (id INT PRIMARY KEY, n INT, w TEXT) WITH (revision = 'n')");
-    shop.createSource("demoted_a", "a", "");
-    shop.createRival("demoted_b");
-    shop.send(shop.event("a", 0, 1, 1, 1, 9), shop.event("b", 0, 1, 1, 2, 9).at(2));
-    shop.send(shop.end(1, 1, 1));
-    String rows = "SELECT id, n FROM demoted_a ORDER BY id";
-    rig.awaitRows(rows, "1|9", "2|9");
-    for (int move = 2; move <= 5; move++) {
-      int revision = 10 - move;
-      shop.send(
-          shop.event(move % 2 == 0 ? "a" : "b", 0, move, 1, 1, revision + 1).asDelete().at(1),
-          shop.event(move % 2 == 0 ? "b" : "a", 0, move, 1, 1, revision).at(2),
-          shop.end(move, 1, 1));
-      rig.awaitRows(rows, "1|" + revision, "2|9");
-    }
-    // A value that an update leaves out is the new row's.
-    shop.send(
-        shop.event("a", 0, 6, 1, 1, 5).asDelete().at(1),
-        shop.event("b", 0, 6, 1, 1, 1).with("'n':1", "'n':1,'w':'new'").at(2),
-        shop.event("b", 0, 6, 2, 1, 2)
-            .with("'n':2", "'n':2,'w':'__debezium_unavailable_value'")
-            .at(3),
-        shop.end(6, 1, 2));
-    rig.awaitRows("SELECT n, w FROM demoted_a WHERE id = 1", "2|new");
-  }
-
-  @Test
-  void aRivalsPastReachesBackToWhereItBeganAndNotToItsLastSkip(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "begun", 1);
-    rig.sql("DROP SOURCE begun_a");
-    rig.sql("DROP SOURCE begun_b");
-    shop.send(shop.event("b", 0, 1, 1, 1, 1), shop.event("b", 0, 1, 2, 2, 1), shop.end(1, 0, 2));
-    shop.send(shop.event("a", 0, 2, 1, 1, 2), shop.end(2, 1, 0));
-    shop.createSource("begun_a", "a", ", start = 'latest'");
-    shop.send(shop.event("a", 0, 3, 1, 2, 3), shop.end(3, 1, 0));
-    shop.send(shop.event("a", 0, 4, 1, 4, 4), shop.end(4, 1, 0));
-    rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = 'begun_a'", "3");
-    rig.sql("ALTER SOURCE begun_a SET (start_offsets = '0:3')");
-    shop.createRival("begun_too");
-    rig.awaitRows("SELECT next_offset FROM dunlin.sources WHERE name = 'begun_too'", "2");
-    assertThat(rig.sql("TABLE begun_a ORDER BY id")).containsExactly("1|1", "2|3", "4|4");
-
-    rig.sql("DROP SOURCE begun_too");
-    rig.admin
-        .deleteRecords(
-            Map.of(new TopicPartition(shop.topic("a"), 0), RecordsToDelete.beforeOffset(2)))
-        .all()
-        .get();
-    shop.createRival("begun_b");
-    shop.awaitError("b", "Kafka no longer has its events");
-  }
-
-  @Test
-  void aRowWhoseOldKeyIsARivalsByNowKeepsItsUnsentValue(Rig rig) throws Exception {
-    Shop shop = Shop.of(rig, "toasted", 1);
-    rig.sql("DROP SOURCE toasted_b");
-    rig.sql("ALTER TABLE toasted_a ADD w TEXT");
-    String large = "x".repeat(3_000);
-    shop.send(shop.event("b", 0, 1, 1, 1, 1).with("'n':1", "'n':1,'w':'" + large + "'"));
-    String move = "'w':'__debezium_unavailable_value'},'before':{'id':1";
-    shop.send(shop.end(1, 0, 1), shop.event("b", 0, 2, 1, 2, 1).with("'n':1", "'n':1," + move));
-    shop.send(shop.end(2, 0, 1), shop.event("a", 0, 3, 1, 1, 3), shop.end(3, 1, 0));
-    rig.awaitRows("SELECT n FROM toasted_a", "3");
-    shop.createRival("toasted_b");
-    rig.awaitRows(
-        "SELECT id, n, length(coalesce(w, '')) FROM toasted_a ORDER BY id", "1|3|0", "2|1|3000");
-  }
-
-  @Test
-  void aRenamedTopicWithNoMetadataIsNotTakenForAnotherConnectors(Rig rig) throws Exception {
-    Shop shop = new Shop(rig, "stranger", "_").create(1);
-    shop.send(
-        shop.event("b", 0, 1, 1, 1, 7)
-            .with("'name':'stranger'", "'name':'foreign'")
-            .with("'data_collection_order':1", "'other':1"));
-    rig.awaitRows(shop.sums(), "0|7");
-    shop.send(shop.event("a", 0, 2, 1, 1, 5), shop.end(2, 1, 1));
-    rig.awaitRows(shop.sums(), "5|7");
-  }
-
-  @Test
   void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "routed", ".").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));
@@ -333,7 +127,7 @@ class SourceFamilyTest {
   }
 
   @Test
-  void soDoThoseThatKnowNoTableEvenBeforeTheirFirstEvents(Rig rig) throws Exception {
+  void soDoThoseWhoseNamesTellNothingEvenBeforeTheirFirstEvents(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "nameless", "_").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.end(1, 1, 1));
     shop.awaitError("a", "has not come for \"nameless_b\"");
@@ -441,10 +235,6 @@ class SourceFamilyTest {
       return with("'op':'u','after'", "'op':'d','before'");
     }
 
-    Message at(int totalOrder) {
-      return with("'transaction':{", "'transaction':{'total_order':" + totalOrder + ",");
-    }
-
     private Message with(String text, String other) {
       return new Message(topic, partition, key, value.replace(text, other));
     }
@@ -464,7 +254,9 @@ class SourceFamilyTest {
         createSource(
             name + "_" + table,
             table,
-            infix.equals(".") ? ", database_table = 'public." + table + "'" : "");
+            infix.equals(".public.")
+                ? ""
+                : ", topic_prefix = '%s', database_table = 'public.%s'".formatted(name, table));
       }
       return this;
     }
@@ -473,13 +265,6 @@ class SourceFamilyTest {
       rig.sql(
           "CREATE SOURCE %s INTO %s_%s WITH (%s, format = 'debezium'%s)"
               .formatted(source, name, table, rig.options(topic(table)), options));
-    }
-
-    /** A source that brings b into the table of a. */
-    void createRival(String source) throws Exception {
-      rig.sql(
-          "CREATE SOURCE %s INTO %s_a WITH (%s, format = 'debezium')"
-              .formatted(source, name, rig.options(topic("b"))));
     }
 
     String topic(String table) {

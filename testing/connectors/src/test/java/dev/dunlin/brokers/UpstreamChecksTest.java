@@ -194,7 +194,9 @@ class UpstreamChecksTest {
     if (name.equals("withdrawn")) {
       upstream("ALTER PUBLICATION dbz_publication DROP TABLE up_withdrawn");
     }
-    assertThatThrownBy(() -> follow(name, columns)).hasMessageContainingAll(cause, "unchecked = '");
+    assertThatThrownBy(() -> follow(name, columns, "transactions, arrays, placeholders, rows"))
+        .hasMessageContaining(cause)
+        .hasMessageNotContaining("unchecked");
   }
 
   @ParameterizedTest
@@ -368,7 +370,13 @@ class UpstreamChecksTest {
     assertThatThrownBy(() -> rig.sql(create + ")"))
         .hasMessageContainingAll("CREATE SUBSCRIPTION", "unchecked = 'transactions'");
 
-    Feed other = Feed.create(rig, "torn_mysql", 1, PLAIN, ", format = 'debezium'");
+    Feed other =
+        Feed.create(
+            rig,
+            "torn_mysql",
+            1,
+            PLAIN + " WITH (revision = 'n')",
+            ", format = 'debezium', topic_prefix = 'torn', database_table = 'shop.t'");
     other.send(1, "{'op':'c','after':{'id':1,'n':1},'source':{'connector':'mysql','db':'shop'}}");
     rig.sql(other.awaitStallAt(0, "transactions whole"));
     assertThat(other.rows()).containsExactly("1|1");
@@ -472,13 +480,9 @@ class UpstreamChecksTest {
 
     for (List<String> step :
         List.of(
-            List.of("DELETE FROM up_unasked WHERE id = 0", "has a zero or a default"),
-            List.of(
-                "UPDATE up_unasked SET id = 5 WHERE id = 1; UPDATE up_unasked SET id = 6 WHERE id = 5",
-                "deferrable key"),
             List.of("UPDATE up_unasked SET id = 7 WHERE id = 2", "a large value was not sent"),
             List.of(
-                "UPDATE up_unasked SET ns = '{{1}, {2}}' WHERE id = 6", "several dimensions"))) {
+                "UPDATE up_unasked SET ns = '{{1}, {2}}' WHERE id = 1", "several dimensions"))) {
       upstream(step.getFirst());
       acceptStall("unasked", step.getLast());
     }
@@ -486,6 +490,10 @@ class UpstreamChecksTest {
     upstream(
         "ALTER TABLE up_unasked ADD twice int GENERATED ALWAYS AS (id * 2) STORED; INSERT INTO up_unasked VALUES (8)");
     acceptStall("unasked", "lacks the added column");
+    upstream("DELETE FROM up_unasked WHERE id = 0");
+    assertThat(awaitStall("unasked", "has a zero or a default")).doesNotContain("ALTER SOURCE");
+    rig.sql("DROP SOURCE up_unasked");
+    rig.sql("DELETE FROM up_unasked WHERE id = 0");
     String query = "SELECT id, md5(body) FROM up_unasked ORDER BY id";
     Rig.await(() -> rig.sql(query), upstream(query));
   }
@@ -509,18 +517,7 @@ class UpstreamChecksTest {
             "lossy",
             "table.include.list",
             "public\\.up_lossy"));
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      HttpResponse<String> made =
-          client.send(
-              HttpRequest.newBuilder(URI.create(connectorUrl("lossy") + "/config"))
-                  .header("Content-Type", "application/json")
-                  .PUT(
-                      HttpRequest.BodyPublishers.ofString(
-                          JsonMapper.shared().writeValueAsString(settings)))
-                  .build(),
-              HttpResponse.BodyHandlers.ofString());
-      assertThat(made.statusCode()).as(made.body()).isEqualTo(201);
-    }
+    assertThat(configure("lossy", settings)).isEqualTo(201);
     awaitTopic("lossy.public.up_lossy");
     rig.sql("CREATE TABLE up_lossy (id INT PRIMARY KEY, body TEXT)");
     String create =
@@ -534,7 +531,16 @@ class UpstreamChecksTest {
                     + ", unchecked = 'transactions')"))
         .hasMessageContainingAll("writes other topics", "leaves out the table public.up_wide");
 
-    rig.sql(create + ", unchecked = 'transactions, " + String.join(", ", lossy) + "')");
+    assertThatThrownBy(() -> rig.sql(create + ", unchecked = '" + String.join(", ", lossy) + "')"))
+        .hasMessageContaining("Any other check must pass");
+
+    try (Reader file = Files.newBufferedReader(example)) {
+      Properties advised = new Properties();
+      advised.load(file);
+      lossy.forEach(name -> settings.put(name, advised.get(name)));
+    }
+    assertThat(configure("lossy", settings)).isEqualTo(200);
+    rig.sql(create + ")");
     awaitRunning("lossy");
     upstream("INSERT INTO up_lossy VALUES (2, " + LARGE + ")");
     awaitStall("lossy", "FAILED: org.apache.kafka.common.errors.RecordTooLargeException");
@@ -576,15 +582,25 @@ class UpstreamChecksTest {
   }
 
   private static String options(String connector, String topic) {
-    return "%s, format = 'debezium', connector = '%s', database = '%s:%s/%s', database_username = '%s', database_password = '%s'"
+    return "%s, format = 'debezium', connector = '%s', %s"
         .formatted(
-            rig.options(topic),
-            connectorUrl(connector),
-            login.get("PGHOST"),
-            login.get("PGPORT"),
-            login.get("PGDATABASE"),
-            login.get("PGUSER"),
-            login.get("PGPASSWORD"));
+            rig.options(topic), connectorUrl(connector), RealDebeziumTest.databaseOptions(login));
+  }
+
+  /** Gives the status of Connect's answer. */
+  private static int configure(String connector, Properties settings) throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(
+              HttpRequest.newBuilder(URI.create(connectorUrl(connector) + "/config"))
+                  .header("Content-Type", "application/json")
+                  .PUT(
+                      HttpRequest.BodyPublishers.ofString(
+                          JsonMapper.shared().writeValueAsString(settings)))
+                  .build(),
+              HttpResponse.BodyHandlers.discarding())
+          .statusCode();
+    }
   }
 
   private static String connectorUrl(String name) {

@@ -2,7 +2,10 @@ package dev.dunlin.connect.kafka;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.rows.json.JsonRow;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -14,10 +17,13 @@ final class ChangeEvent {
   final JsonRow before;
   final JsonRow after;
   private String op = "";
-  private String snapshot = "";
-  private String transaction = "";
-  private String connector = "";
-  private boolean namesDatabase;
+
+  /** The plain fields of its block {@code source}, if they are not null. */
+  private final Map<String, String> source = new HashMap<>();
+
+  /** The same for its block {@code transaction}. */
+  private final Map<String, String> transaction = new HashMap<>();
+
   private boolean hasTransactionBlock;
 
   ChangeEvent(List<Field> fields) {
@@ -34,10 +40,8 @@ final class ChangeEvent {
     before.clear();
     after.clear();
     op = "";
-    snapshot = "";
-    transaction = "";
-    connector = "";
-    namesDatabase = false;
+    source.clear();
+    transaction.clear();
     hasTransactionBlock = false;
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw JsonRow.invalid("expected an object");
@@ -50,28 +54,34 @@ final class ChangeEvent {
         case "before" -> before.read(parser);
         case "after" -> after.read(parser);
         case "op" -> op = parser.skipChildren().getString();
-        case "source" -> readSource(parser);
-        default -> {
-          hasTransactionBlock |= name.equals("transaction");
-          parser.skipChildren();
+        case "source" -> TransactionMark.readScalars(parser, source);
+        case "transaction" -> {
+          hasTransactionBlock = true;
+          TransactionMark.readScalars(parser, transaction);
         }
+        default -> parser.skipChildren();
       }
     }
   }
 
   /** Where a read is in its snapshot, as in {@code first}, {@code true} or {@code last}. */
   String snapshot() {
-    return snapshot;
+    return source.getOrDefault("snapshot", "");
   }
 
   /** The id of PostgreSQL's transaction, or the empty text. */
   String transaction() {
-    return transaction;
+    return source.getOrDefault("txId", "");
+  }
+
+  /** Whether it says that it is its transaction's first event of this table. */
+  boolean beginsTransaction() {
+    return "1".equals(transaction.get("data_collection_order"));
   }
 
   /** Whether it says that it is from a database. Other programs write this format too. */
   boolean isFromDatabase() {
-    return !connector.isEmpty() && namesDatabase;
+    return source.containsKey("connector") && source.containsKey("db");
   }
 
   /** Whether it is from a connector that does not tell where transactions end. */
@@ -80,32 +90,29 @@ final class ChangeEvent {
   }
 
   boolean isFromPostgres() {
-    return connector.equals("postgresql") && namesDatabase;
+    return isFromDatabase() && "postgresql".equals(source.get("connector"));
   }
 
   OptionalLong transactionId() {
-    return transaction.matches("\\d{1,18}")
-        ? OptionalLong.of(Long.parseLong(transaction))
+    return transaction().matches("\\d{1,18}")
+        ? OptionalLong.of(Long.parseLong(transaction()))
         : OptionalLong.empty();
   }
 
-  private void readSource(JsonParser parser) {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      parser.skipChildren();
-      return;
-    }
-    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      JsonToken token = parser.nextToken();
-      if (token.isScalarValue() && name.equals("snapshot")) {
-        snapshot = parser.getString();
-      } else if (token.isNumeric() && name.equals("txId")) {
-        transaction = parser.getString();
-      } else if (token == JsonToken.VALUE_STRING && name.equals("connector")) {
-        connector = parser.getString();
-      } else if (name.equals("db")) {
-        namesDatabase = true;
-      }
-      parser.skipChildren();
-    }
+  /** Whether it has a place in PostgreSQL's WAL, by which {@link ResentEvents} knows a repeat. */
+  boolean hasPlace() {
+    return source.containsKey("txId")
+        && TransactionMark.SEQUENCE.matcher(source.getOrDefault("sequence", "")).matches();
+  }
+
+  /** Empty if it names no table. */
+  Optional<UpstreamOrigin.Name> origin() {
+    return source.containsKey("table")
+        ? Optional.of(
+            new UpstreamOrigin.Name(
+                source.getOrDefault("name", ""),
+                source.getOrDefault("db", ""),
+                TransactionMark.tableOf(source)))
+        : Optional.empty();
   }
 }

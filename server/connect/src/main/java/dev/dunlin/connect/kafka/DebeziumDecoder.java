@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +49,7 @@ final class DebeziumDecoder implements Decoder.Format {
   /** How the last record's values are written, or null if it has none that could be read. */
   private JsonRow.@Nullable Spelling valueSpelling;
 
-  private final Map<Integer, DeferredKeys> deferredKeys = new HashMap<>();
+  private final Map<Integer, CreatedKeys> createdKeys = new HashMap<>();
 
   private final Map<Integer, Long> snapshotsAllowedThrough;
 
@@ -81,6 +80,10 @@ final class DebeziumDecoder implements Decoder.Format {
     }
     JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
     valueSpelling = spelling;
+    Optional<SqlException> foreign = doubts.ofOrigin(event);
+    if (foreign.isPresent()) {
+      return Effect.stalling(foreign.get());
+    }
     rows.checkNames(event.after);
     SqlException stall = doubts.ofNames(event).orElse(missingColumn());
     if (stall != null) {
@@ -89,16 +92,13 @@ final class DebeziumDecoder implements Decoder.Format {
     if (beginsSnapshot(record)) {
       return Effect.NEW_SNAPSHOT;
     }
-    deferredKeys(record).enter(event.transaction());
-    Optional<SqlException> doubt =
-        doubts.ofOrigin(event).or(() -> event.isFromPostgres() ? doubt(record) : Optional.empty());
+    createdKeys(record).enter(event.transaction(), event.beginsTransaction());
+    Optional<SqlException> doubt = event.isFromPostgres() ? doubt(record) : Optional.empty();
     if (doubt.isPresent()) {
       return Effect.stalling(doubt.get());
     }
-    if (event.op().equals("c") && record.key() != null) {
-      deferredKeys(record).create(record.key(), event.after, spelling);
-    } else if (event.op().equals("u") && record.key() != null) {
-      deferredKeys(record).update(record.key(), event.after, spelling);
+    if (event.op().equals("c") && record.key() != null && !doubts.asksDatabase()) {
+      createdKeys(record).add(record.key());
     }
     boolean hasOldKey = table.primaryKey().stream().allMatch(event.before::has);
     return switch (event.op()) {
@@ -128,7 +128,7 @@ final class DebeziumDecoder implements Decoder.Format {
   @Override
   public void recall(ConsumerRecord<byte[], byte[]> record) {
     if (record.value() == null) {
-      deferredKeys(record).resumeInAnyTransaction();
+      createdKeys(record).resumeInAnyTransaction();
       return;
     }
     try {
@@ -137,10 +137,9 @@ final class DebeziumDecoder implements Decoder.Format {
       // It is among the rejects.
       return;
     }
-    // For its warning, which a quiet topic must not lose.
-    var _ = doubts.ofOrigin(event);
+
     lastMarks.put(record.partition(), SnapshotMark.of(event));
-    deferredKeys(record).resume(event.transaction());
+    createdKeys(record).resume(event.transaction());
     if (event.op().equals("d")) {
       tombstones.noteDelete(record);
     }
@@ -185,26 +184,27 @@ final class DebeziumDecoder implements Decoder.Format {
   }
 
   private Optional<SqlException> doubtOfDelete(ConsumerRecord<byte[], byte[]> record) {
-    DeferredKeys keys = deferredKeys(record);
-    // After a stall, the keys that were created before it are not known.
-    boolean mayBeReused =
-        record.headers().lastHeader(NEW_KEY) != null
-            && record.key() != null
-            && (keys.hasCreated(record.key()) || keys.isIncomplete());
-    Optional<SqlException> ofKey = mayBeReused ? doubts.ofReusedKey() : Optional.empty();
-    return ofKey.or(() ->
-        hasFiller(event.before, valueEnvelope) && !hasWholeRow(record)
-            ? doubts.ofFiller(
-                table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope)))
-            : Optional.empty());
+    if (!doubts.asksDatabase() && mayHaveTwin(record)) {
+      return doubts.ofReusedKey();
+    }
+    return hasFiller(event.before, valueEnvelope) && !hasWholeRow(record)
+        ? doubts.ofFiller(isAllFillers())
+        : Optional.empty();
   }
 
-  private DeferredKeys deferredKeys(ConsumerRecord<byte[], byte[]> record) {
-    return deferredKeys.computeIfAbsent(
+  /** A deferrable key cannot be the replica identity, so more than the key is sent under one. */
+  private boolean mayHaveTwin(ConsumerRecord<byte[], byte[]> record) {
+    CreatedKeys keys = createdKeys(record);
+    boolean isCreated = record.key() != null && keys.has(record.key());
+    return record.headers().lastHeader(NEW_KEY) != null
+        ? isCreated || keys.isIncomplete()
+        : isCreated && hasMoreThanKey(sentFields(record));
+  }
+
+  private CreatedKeys createdKeys(ConsumerRecord<byte[], byte[]> record) {
+    return createdKeys.computeIfAbsent(
         record.partition(),
-        _ ->
-            new DeferredKeys(
-                CREATED_KEYS_BYTES / Math.max(1, source.partitions()), table.fields().size()));
+        _ -> new CreatedKeys(CREATED_KEYS_BYTES / Math.max(1, source.partitions())));
   }
 
   /**
@@ -296,51 +296,22 @@ final class DebeziumDecoder implements Decoder.Format {
 
   private @Nullable Expected expected(
       JsonRow.Spelling spelling, ConsumerRecord<byte[], byte[]> record) {
-    boolean changesKey = record.headers().lastHeader(NEW_KEY) != null;
-    DeferredKeys keys = deferredKeys(record);
-    boolean isCreated = record.key() != null && keys.hasCreated(record.key());
-    if (!changesKey && !isCreated && !hasFiller(event.before, valueEnvelope)) {
+    if (!hasFiller(event.before, valueEnvelope) || hasWholeRow(record)) {
       return null;
     }
-    if (hasWholeRow(record)) {
-      keys.noteWholeRow();
-    }
-    if (!keys.hasWholeRows()) {
-      boolean isAllFillers =
-          table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope));
-      if (isKeyInDoubt(record)) {
-        Map<Integer, Object> cells = tellingCells(spelling);
-        if (isAllFillers && cells.isEmpty()) {
-          throw ReplicaIdentity.keyNotSent();
-        }
-        return new Expected(cells, true);
+    if (isKeyInDoubt(record)) {
+      Map<Integer, Object> cells = tellingCells(spelling);
+      if (isAllFillers() && cells.isEmpty()) {
+        throw ReplicaIdentity.keyNotSent();
       }
-      // An index's values may look like fillers too. A true delete of this key finds its row.
-      if (isAllFillers) {
-        return new Expected(Map.of(), true);
-      }
+      return new Expected(cells);
     }
-    // With no schema, a default in place of a column that was not sent would pass for a value.
-    boolean hasSchema = valueEnvelope.hadSchema();
-    IntPredicate isSent =
-        c -> hasSchema && (keys.hasWholeRows() || !isFiller(event.before, c, valueEnvelope));
-    if (record.key() != null
-        && keys.isTwin(record.key(), event.before, spelling, isSent)
-        && mayHaveTwins(record)) {
-      throw DeferredKeys.twinStays();
-    }
-    Map<Integer, Object> cells =
-        hasSchema && !isCreated && changesKey && keys.isIncomplete() && mayHaveTwins(record)
-            ? tellingCells(spelling)
-            : Map.of();
-    return cells.isEmpty() ? null : new Expected(cells, false);
+    // An index's values may look like fillers too. A true delete of this key finds its row.
+    return isAllFillers() ? new Expected(Map.of()) : null;
   }
 
-  /** Under a plain key, an old row that differs was only changed with no event. */
-  private boolean mayHaveTwins(ConsumerRecord<byte[], byte[]> record) {
-    return TransactionMark.of(valueEnvelope, record.value())
-        .filter(mark -> doubts.hadPlainKey(mark.commitMillis()))
-        .isEmpty();
+  private boolean isAllFillers() {
+    return table.primaryKey().stream().allMatch(c -> isFiller(event.before, c, valueEnvelope));
   }
 
   /** A header has no schema, unless Connect is told so. Its values are then as the key's are. */
@@ -367,13 +338,16 @@ final class DebeziumDecoder implements Decoder.Format {
     if (!hasFiller(event.before, valueEnvelope)) {
       return false;
     }
+    List<String> sent = sentFields(record);
+    return sent.stream().noneMatch(valueEnvelope.nullable()::contains) && hasMoreThanKey(sent);
+  }
+
+  private boolean hasMoreThanKey(List<String> fields) {
     List<String> keyNames =
         table.primaryKey().stream()
             .map(c -> FieldNames.fold(table.fields().get(c).name()))
             .toList();
-    List<String> sent = sentFields(record);
-    return sent.stream().noneMatch(valueEnvelope.nullable()::contains)
-        && sent.stream().anyMatch(name -> !keyNames.contains(FieldNames.fold(name)));
+    return fields.stream().anyMatch(name -> !keyNames.contains(FieldNames.fold(name)));
   }
 
   private List<String> sentFields(ConsumerRecord<byte[], byte[]> record) {

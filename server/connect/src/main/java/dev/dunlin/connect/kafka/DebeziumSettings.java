@@ -78,12 +78,6 @@ final class DebeziumSettings {
     this.values = values;
   }
 
-  /** Those that a finding may have. */
-  static Stream<String> names() {
-    return Stream.concat(
-        RULES.stream().map(Rule::name), Stream.of(PREFIX, TABLES, COLUMNS, SNAPSHOT));
-  }
-
   boolean lacksTransactionMetadata() {
     return known("provide.transaction.metadata", "false")
         .filter("false"::equalsIgnoreCase)

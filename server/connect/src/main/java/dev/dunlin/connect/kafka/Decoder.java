@@ -47,15 +47,6 @@ final class Decoder {
       return new Effect(key, null, Needs.NONE, null, why);
     }
 
-    Effect without(boolean delete, boolean row) {
-      return new Effect(
-          delete ? null : deleted,
-          row ? null : stored,
-          row || stored == null
-              ? Needs.NONE
-              : new Needs(needs.unsent(), needs.omitted(), null, null));
-    }
-
     @SuppressWarnings("ReferenceEquality") // It has the components of NONE.
     boolean truncates() {
       return this == TRUNCATE;
@@ -112,22 +103,16 @@ final class Decoder {
   }
 
   /**
-   * Cells that the deleted row must have, by column, or the delete is rejected. A stored NULL fits
-   * any, since the database may have filled that column with no event.
-   *
-   * @param isKeyInDoubt see {@link ReplicaIdentity}. Otherwise see {@link DeferredKeys}
+   * Cells that the deleted row must have, by column, if its key may be a {@linkplain
+   * ReplicaIdentity filler}. Otherwise the delete is rejected. A stored NULL fits any, since the
+   * database may have filled that column with no event.
    */
-  record Expected(Map<Integer, Object> cells, boolean isKeyInDoubt) {
+  record Expected(Map<Integer, Object> cells) {
     boolean fits(@Nullable Object @Nullable [] row) {
-      return row == null
-          ? !isKeyInDoubt
-          : cells.entrySet().stream()
+      return row != null
+          && cells.entrySet().stream()
               .allMatch(
                   cell -> row[cell.getKey()] == null || cell.getValue().equals(row[cell.getKey()]));
-    }
-
-    SqlException misfit() {
-      return isKeyInDoubt ? ReplicaIdentity.keyNotSent() : DeferredKeys.twinStays();
     }
   }
 

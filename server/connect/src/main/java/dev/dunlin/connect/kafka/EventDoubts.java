@@ -27,14 +27,16 @@ final class EventDoubts {
   private static final int SEEN_FIELDS_MAX = 4096;
 
   private static final String GIVE_DATABASE =
-      "Give the source the option database, so that it can ask.";
+      "Give the source the option database, and take that out of unchecked, so that it can ask.";
 
   /** What an event tells of its connector. */
-  record Origin(boolean isPostgres, boolean lacksMetadata) {
-    static Origin of(ChangeEvent event) {
-      return new Origin(event.isFromPostgres(), event.lacksTransactionMetadata());
+  record Sender(boolean isPostgres, boolean lacksMetadata) {
+    static Sender of(ChangeEvent event) {
+      return new Sender(event.isFromPostgres(), event.lacksTransactionMetadata());
     }
   }
+
+  final UpstreamOrigin origin;
 
   private final Relation.Table table;
   private final Unchecked unchecked;
@@ -42,9 +44,9 @@ final class EventDoubts {
   private final int stampedColumn;
   private final Optional<TableBaseline> baseline;
   private final Connector source;
-  private final Map<Origin, List<Finding>> lackingByOrigin = new HashMap<>();
+  private final Map<Sender, List<Finding>> lackingBySender = new HashMap<>();
   private final Set<String> seenFields = new HashSet<>();
-  private Optional<String> warning = Optional.empty();
+
   private boolean isFromDatabase;
   private boolean needsFreshCheck;
   private long lastTruncate;
@@ -56,13 +58,22 @@ final class EventDoubts {
     asksDatabase = UpstreamChecks.asks(source, Check.DATABASE);
     baseline = TableBaseline.of(source).filter(_ -> asksDatabase);
     this.source = source;
+    origin = new UpstreamOrigin(source);
+  }
+
+  /** For CREATE SOURCE. */
+  static void refuseIfLacking(Connector source, Sender sender) {
+    List<Finding> lacking = lacking(source, sender);
+    if (!lacking.isEmpty()) {
+      throw new Unchecked(source).refusal(lacking);
+    }
   }
 
   /** What a source lacks to follow a database. */
-  static List<Finding> lacking(Connector source, Origin origin) {
-    boolean isPostgres = origin.isPostgres();
+  private static List<Finding> lacking(Connector source, Sender sender) {
+    boolean isPostgres = sender.isPostgres();
     List<Finding> missing = new ArrayList<>();
-    whyTorn(source, origin)
+    whyTorn(source, sender)
         .map(why ->
             Check.TRANSACTIONS.found(
                 "a source cannot keep a database's transactions whole " + why,
@@ -86,12 +97,12 @@ final class EventDoubts {
     return new Unchecked(source).without(missing);
   }
 
-  private static Optional<String> whyTorn(Connector source, Origin origin) {
+  private static Optional<String> whyTorn(Connector source, Sender sender) {
     if (source.partitions() > SourceFamily.PARTITIONS_MAX) {
       return Optional.of(
           "across more than %d partitions of a topic".formatted(SourceFamily.PARTITIONS_MAX));
     }
-    return origin.lacksMetadata()
+    return sender.lacksMetadata()
         ? Optional.of("unless the connector has provide.transaction.metadata=true")
         : Optional.empty();
   }
@@ -99,28 +110,26 @@ final class EventDoubts {
   /** For an event of any database. Its topic may have been empty at CREATE SOURCE. */
   Optional<SqlException> ofOrigin(ChangeEvent event) {
     isFromDatabase = event.isFromDatabase();
-    if (!isFromDatabase) {
-      return Optional.empty();
+    Optional<SqlException> foreign = origin.check(event);
+    if (foreign.isPresent() || !isFromDatabase) {
+      return foreign;
     }
-    List<Finding> lacking =
-        lackingByOrigin.computeIfAbsent(Origin.of(event), origin -> lacking(source, origin));
-    if (lacking.isEmpty()) {
-      return Optional.empty();
+    if (!event.isFromPostgres() && !hasRevision(event) && !event.hasPlace()) {
+      return fault(
+          Check.EVENTS.found(
+              "a connector sends events again after a crash, which for this database would take rows back to earlier values",
+              "Follow the topic with a table whose revision column is one that the database raises with each change of a row."));
     }
-    if (source.option(Option.NEEDS_CHECKS).isPresent()) {
-      return Optional.of(unchecked.stall(lacking));
-    }
-    warning =
-        warning.or(() ->
-            Optional.of(
-                "reading goes on, but "
-                    + Outcomes.describe(unchecked.stall(lacking.subList(0, 1)))));
-    return Optional.empty();
+    return Optional.of(
+            lackingBySender.computeIfAbsent(Sender.of(event), sender -> lacking(source, sender)))
+        .filter(lacking -> !lacking.isEmpty())
+        .map(unchecked::stall);
   }
 
-  /** What a source from before the checks lacks. It is not stopped for that. */
-  Optional<String> warning() {
-    return warning;
+  /** A record's timestamp will not do, nor will a default: a repeat gets a new one. */
+  private boolean hasRevision(ChangeEvent event) {
+    return table.options().revision().stream()
+        .anyMatch(c -> c != stampedColumn && (event.after.isEmpty() || event.after.has(c)));
   }
 
   /** Whether the last event was. */
@@ -147,11 +156,12 @@ final class EventDoubts {
     }
     for (int c : omitted) {
       // A column is added here first. Until the database has it too, no event can.
-      if (!unchecked.has(Check.COLUMNS) && !lacks(c)) {
-        return stall(
+      if (!lacks(c)) {
+        return fault(
             Check.COLUMNS.found(
                 "an event lacks the added column \"%s\"".formatted(nameOf(c)),
-                "The database may not have had it yet, or may never send it, as with a generated one."));
+                "The database may not have had it yet, or may never send it, as with a generated one. To store NULL, use "
+                    + unchecked.alter("partial = 'replace'")));
       }
     }
     for (int c = 0; c < table.fields().size(); c++) {
@@ -184,11 +194,11 @@ final class EventDoubts {
       }
       for (String field : event.after.unknownFields()) {
         if (baseline.get().lacks(field)) {
-          return stall(
+          return fault(
               Check.COLUMNS.found(
                   "an event lacks the column \"%s\", and has the unknown field \"%s\""
                       .formatted(nameOf(c), field),
-                  "If the column was renamed in the database, give it the field's name here too."));
+                  "If the column was renamed in the database, give it the field's name here too. If it was dropped, drop it here."));
         }
       }
     }
@@ -200,28 +210,23 @@ final class EventDoubts {
     needsFreshCheck |= asksDatabase && isWholeKey;
     return asksDatabase
         ? Optional.empty()
-        : stall(
+        : fault(
             Check.REPLICA_IDENTITY.found(
                 "the key of a deleted row has a zero or a default, which is also what Debezium writes if the table's replica identity is another index",
                 GIVE_DATABASE));
   }
 
-  /** For a row that leaves a key which its own transaction has given out: {@link DeferredKeys}. */
-  Optional<SqlException> ofReusedKey() {
-    return asksDatabase
-        ? Optional.empty()
-        : stall(
-            Check.KEY.found(
-                "a row leaves a key that the same transaction has given out, which under a deferrable key may be another row",
-                GIVE_DATABASE));
+  /** Whether the checks of the database's table are made. */
+  boolean asksDatabase() {
+    return asksDatabase;
   }
 
-  /** Whether the checks would have told of a deferrable key at the time of this commit. */
-  boolean hadPlainKey(long commitMillis) {
-    return asksDatabase
-        && !unchecked.has(Check.KEY)
-        && source.option(Option.PAST_FAULT).isEmpty()
-        && commitMillis >= SourceFamily.joinedMillisOf(source);
+  /** For a row that leaves a key which its own transaction has given out: {@link CreatedKeys}. */
+  Optional<SqlException> ofReusedKey() {
+    return fault(
+        Check.KEY.found(
+            "a row leaves a key that the same transaction has given out, which under a deferrable key may be another row",
+            GIVE_DATABASE));
   }
 
   /** For a row that gets another key, and has a placeholder. */
@@ -240,9 +245,15 @@ final class EventDoubts {
     return table.fields().get(column).name();
   }
 
+  private static Optional<SqlException> fault(Finding finding) {
+    return Optional.of(Finding.error(List.of(finding)));
+  }
+
+  /** For a doubt that nobody but the user can settle. */
   private Optional<SqlException> stall(Finding finding) {
-    return unchecked.has(finding.check())
-        ? Optional.empty()
-        : Optional.of(unchecked.stall(List.of(finding)));
+    return unchecked.without(List.of(finding)).stream()
+        .findFirst()
+        .map(List::of)
+        .map(unchecked::stall);
   }
 }

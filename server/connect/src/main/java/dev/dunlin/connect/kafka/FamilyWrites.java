@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,34 +89,6 @@ final class FamilyWrites {
       // Another reader may be saving it.
       var _ = rendezvous.locked(shift, () -> true);
     }
-  }
-
-  /** Whether a batch with this last event could race with another source's rows of its table. */
-  boolean mayRace(@Nullable TransactionMark last) {
-    return last != null
-        && last.lsn() > 0
-        && last.order() == 0
-        && family().members().stream().anyMatch(member::sharesKeysWith);
-  }
-
-  /**
-   * Saves a batch that waits for no other partition. Only {@link RivalSources} orders such events,
-   * so no rival may save between its judgement and the save, and each must then know of this one.
-   */
-  Outcome saveInTurn(SourceBatch batch, SourceWrites.Saving saving, TransactionMark last) {
-    return rendezvous.inTurn(
-        shift,
-        () -> {
-          // However the turn ends, it may have saved a part of the batch.
-          reader.beginTurn(last);
-          join();
-          boolean isSaved = saving.saveThrough(batch.end());
-          writes.finish();
-          if (isSaved && batch.stall().isEmpty()) {
-            reader.saved = last;
-          }
-          return isSaved ? Outcome.DONE : Outcome.ALTERED;
-        });
   }
 
   private Outcome save(Offer offer, Gathering gathering, LongSupplier look) {
@@ -263,15 +234,12 @@ final class FamilyWrites {
     return part.end == null && mark != null
         ? "its end has not come in the topic \"%s\", and the connector may have stopped"
             .formatted(TransactionEnds.topicOf(mark))
-        : "the rest of it, or an earlier one for its table, has not come for %s. That source may have stalled, the connector may have stopped, or this node may lack the memory for all its records"
+        : "the rest of it has not come for %s. That source may have stalled, the connector may have stopped, or this node may lack the memory for all its records"
             .formatted(namesOf(offer.awaited, family));
   }
 
   private static String namesOf(Set<Partition> partitions, SourceFamily family) {
-    return Stream.concat(
-            family.members().stream(),
-            family.expected().stream().map(RenamedTopics.Expected::source))
-        .distinct()
+    return family.members().stream()
         .filter(each -> each.partitions().stream().anyMatch(partitions::contains))
         .map(each -> "\"" + each.name() + "\"")
         .collect(Collectors.joining(", "));

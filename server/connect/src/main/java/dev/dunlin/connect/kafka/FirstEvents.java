@@ -1,6 +1,7 @@
 package dev.dunlin.connect.kafka;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ final class FirstEvents {
    * One for each partition that has records from the source's start on. It is blank if the first of
    * those is no change event, or does not come in time.
    */
-  static List<ChangeEvent> of(Connector source, Topic topic) {
+  static List<ChangeEvent> of(Connector source, Relation.Table table, Topic topic) {
     Map<Integer, Long> ends = topic.ends(source.partitions());
     Map<Integer, Long> unread = topic.starts(source.partitions());
     Offsets.startsOf(source).forEach((part, start) -> unread.merge(part, start, Math::max));
@@ -47,7 +48,7 @@ final class FirstEvents {
       long deadline = Shift.nowMillis() + PATIENCE_MILLIS;
       while (!unread.isEmpty() && Shift.nowMillis() < deadline) {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL)) {
-          events.add(eventOf(source, record));
+          events.add(eventOf(source, table, record));
           unread.remove(record.partition());
           consumer.pause(List.of(topic.partition(record.partition())));
         }
@@ -57,8 +58,9 @@ final class FirstEvents {
     return events;
   }
 
-  private static ChangeEvent eventOf(Connector source, ConsumerRecord<byte[], byte[]> record) {
-    ChangeEvent event = new ChangeEvent(List.of());
+  private static ChangeEvent eventOf(
+      Connector source, Relation.Table table, ConsumerRecord<byte[], byte[]> record) {
+    ChangeEvent event = new ChangeEvent(table.fields());
     try {
       if (record.value() != null) {
         var _ = new Envelope(source).open(record.value(), event::read);

@@ -67,23 +67,6 @@ final class Offer {
     return at >= first() && !part(at).isFree() ? OptionalInt.of(at) : OptionalInt.empty();
   }
 
-  /**
-   * The first unsaved part that is of this transaction or a later one, or else the count of parts.
-   * The rows of a snapshot count as earlier.
-   */
-  int endOfPartsBefore(TransactionMark transaction) {
-    int at = first();
-    while (at < batch.parts().size()) {
-      TransactionMark mark = part(at).last();
-      if (mark != null
-          && (mark.id().equals(transaction.id()) || !mark.isSurelyBefore(transaction))) {
-        break;
-      }
-      at++;
-    }
-    return at;
-  }
-
   /** Whether more events of this part may come. */
   boolean isOpen(int at) {
     return at == batch.parts().size() - 1 && batch.endsInTransaction();

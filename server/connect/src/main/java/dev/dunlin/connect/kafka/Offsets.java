@@ -21,16 +21,6 @@ final class Offsets {
     return parse(source, Option.START_OFFSETS);
   }
 
-  /** The source has read no record before this offset of a partition. */
-  static long firstOf(Connector source, int partition) {
-    Option first =
-        source.option(Option.FIRST_OFFSETS).isPresent()
-            ? Option.FIRST_OFFSETS
-            : Option.START_OFFSETS;
-    // A rewind may have gone back to anywhere.
-    return rewindsOf(source, partition) > 0 ? 0 : parse(source, first).getOrDefault(partition, 0L);
-  }
-
   /** Where the partitions that had unread records ended at the last {@link BacklogScan}. */
   static Map<Integer, Long> backlogEndsOf(Connector source) {
     return parse(source, Option.BACKLOG_ENDS);

@@ -4,13 +4,13 @@ import dev.dunlin.connect.registry.RegistryException;
 import dev.dunlin.connect.registry.SchemaRegistry;
 import dev.dunlin.connect.sink.SinkKeys;
 import dev.dunlin.connect.sink.SinkStatements;
-import dev.dunlin.connect.upstream.Finding;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.FedColumns;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.common.KafkaException;
 
 /** Tries a statement's options on the brokers, and adds what they tell, before it is logged. */
 public final class Preflight {
@@ -63,12 +64,16 @@ public final class Preflight {
     return switch (change) {
       case ConnectorChange.Create(Connector given, boolean ifNotExists) -> {
         checkFormat(given, catalog);
+        if (isNew) {
+          ConnectorTables.checkSharing(given, catalog);
+        }
         Connector known = given.with(learn(given, Optional.empty(), catalog));
-        if (catalog.connectors().find(given.name()).isEmpty()) {
+        if (isNew) {
           checkRegistry(given, catalog);
         }
+        known = known.with(checkUpstream(known, given.options().keySet(), catalog));
         yield new ConnectorChange.Create(
-            known.with(checkUpstream(known, given.options().keySet(), catalog)), ifNotExists);
+            isNew ? known.with(checkOrigin(known, catalog)) : known, ifNotExists);
       }
       case ConnectorChange.Alter alter -> {
         Map<Option, String> options = new TreeMap<>(alter.options());
@@ -156,23 +161,12 @@ public final class Preflight {
           }
         }
         if (before.isEmpty()
-            && connector.format().equals("debezium")
-            && catalog.connectors().find(connector.name()).isEmpty()) {
-          learned.put(Option.NEEDS_CHECKS, "true");
-          checkOrigin(connector.with(learned), topic);
-        }
-        if (before.isEmpty()
             && catalog.find(connector.relation()).orElse(null) instanceof Relation.Table table) {
           // Nothing says why these columns were added.
           learned.putAll(FedColumns.with(connector, table, FedColumns.unnoted(connector, table)));
         }
         Map<Integer, Long> starts = starts(connector, before, topic, shape.partitions());
         learned.put(Option.START_OFFSETS, Offsets.text(starts));
-        before
-            .filter(old -> SourceFamily.admits(old) && old.option(Option.FIRST_OFFSETS).isEmpty())
-            .map(Offsets::startsOf)
-            .filter(first -> !first.equals(starts))
-            .ifPresent(first -> learned.put(Option.FIRST_OFFSETS, Offsets.text(first)));
         if (!MovedKeys.isAccepted(connector, shape.partitions())
             && before.isEmpty()
             && catalog.find(connector.relation()).flatMap(Relation::key).isPresent()
@@ -185,23 +179,44 @@ public final class Preflight {
     } catch (SqlException error) {
       throw error;
     } catch (RuntimeException | LinkageError failure) {
-      throw new SqlException(
-              SqlState.CONNECTION_FAILURE,
-              "could not use topic \"%s\"".formatted(connector.topic()))
-          .withDetail(Outcomes.describe(failure, connector));
+      throw unusableTopic(connector, failure);
     }
   }
 
-  /** Where the topic tells nothing yet, the source stalls at its first event instead. */
-  private static void checkOrigin(Connector source, Topic topic) {
-    if (EventDoubts.lacking(source, new EventDoubts.Origin(true, true)).isEmpty()) {
-      return;
+  private static SqlException unusableTopic(Connector connector, Throwable failure) {
+    return new SqlException(
+            SqlState.CONNECTION_FAILURE, "could not use topic \"%s\"".formatted(connector.topic()))
+        .withDetail(Outcomes.describe(failure, connector));
+  }
+
+  /** Judges a new Debezium source by its first events, and gives the options that they tell. */
+  private static Map<Option, String> checkOrigin(Connector source, Catalog catalog) {
+    if (!source.isDebezium()
+        || !(catalog.find(source.relation()).orElse(null) instanceof Relation.Table table)) {
+      return Map.of();
     }
-    for (ChangeEvent event : FirstEvents.of(source, topic)) {
-      List<Finding> lacking = EventDoubts.lacking(source, EventDoubts.Origin.of(event));
-      if (event.isFromDatabase() && !lacking.isEmpty()) {
-        throw new Unchecked(source).refusal(lacking);
+    try (Topic topic = new Topic(source)) {
+      List<ChangeEvent> events = FirstEvents.of(source, table, topic);
+      if (events.isEmpty()) {
+        UpstreamOrigin.whyUntold(source, topic)
+            .ifPresent(untold -> {
+              throw new Unchecked(source).refusal(List.of(untold));
+            });
       }
+      EventDoubts doubts = new EventDoubts(source, table);
+      for (ChangeEvent event : events) {
+        if (event.isFromDatabase()) {
+          EventDoubts.refuseIfLacking(source, EventDoubts.Sender.of(event));
+        }
+        doubts
+            .ofOrigin(event)
+            .ifPresent(refusal -> {
+              throw refusal;
+            });
+      }
+      return doubts.origin.optionsToLog();
+    } catch (KafkaException failure) {
+      throw unusableTopic(source, failure);
     }
   }
 

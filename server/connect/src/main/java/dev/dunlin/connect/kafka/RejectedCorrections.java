@@ -122,9 +122,8 @@ final class RejectedCorrections {
         .replaceFirst("(?s)^\\{\"schema\":.*\"payload\":(.*)}$", "$1");
   }
 
-  /** A twin's delete is listed for the record, but the row that stays is the right one. */
   private static boolean isSuspect(SourceBatch.Event event, @Nullable SqlException why) {
-    return why != null && event.effect().reject() == null && !DeferredKeys.isTwinStays(why);
+    return why != null && event.effect().reject() == null;
   }
 
   /** A stall saves none of its transaction, so a skip holds for that one's earlier records too. */

@@ -1,6 +1,5 @@
 package dev.dunlin.connect.kafka;
 
-import dev.dunlin.connect.upstream.Check;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -108,9 +107,7 @@ final class RenamedFields {
 
   /** Whether the user has said which field a column takes. Debezium's events have no paths. */
   private boolean isSettled(int column) {
-    return isDebezium
-        ? FormerNames.isAccepted(source, table, column) || new Unchecked(source).has(Check.COLUMNS)
-        : hasPath.get(column);
+    return isDebezium ? FormerNames.isAccepted(source, table, column) : hasPath.get(column);
   }
 
   static boolean isStall(SqlException error) {

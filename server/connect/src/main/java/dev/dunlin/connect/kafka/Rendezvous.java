@@ -60,43 +60,16 @@ final class Rendezvous {
     /** Others use it only under the lock. */
     volatile @Nullable Offer offer;
 
-    /** How often it has had {@linkplain #inTurn its turn}. */
-    volatile long turns;
-
-    /** None of those turns has saved a later event than this. */
-    volatile @Nullable TransactionMark tried;
-
     Reader(String cluster) {
       this.cluster = cluster;
-    }
-
-    /** Only the reader itself calls this. */
-    void beginTurn(TransactionMark last) {
-      TransactionMark known = tried;
-      tried = known != null && last.precedes(known) ? known : last;
-      long before = turns;
-      turns = before + 1;
     }
   }
 
   final Map<SourceFamily.Partition, Reader> readers = new ConcurrentHashMap<>();
   private final ReentrantLock lock = new ReentrantLock(true);
-  private final Map<String, ReentrantLock> tableLocks = new ConcurrentHashMap<>();
 
   /** Whoever has the lock may use and save all offered batches. It is held during a commit. */
   <T> T locked(Shift shift, Supplier<T> work) {
-    return holding(lock, shift, work);
-  }
-
-  /** The readers of one table take turns at this work. */
-  <T> T inTurn(Shift shift, Supplier<T> work) {
-    return holding(
-        tableLocks.computeIfAbsent(shift.connector.relation(), _ -> new ReentrantLock(true)),
-        shift,
-        work);
-  }
-
-  private static <T> T holding(ReentrantLock lock, Shift shift, Supplier<T> work) {
     try {
       while (!lock.tryLock(LOCK_MILLIS, TimeUnit.MILLISECONDS)) {
         shift.checkRunning();

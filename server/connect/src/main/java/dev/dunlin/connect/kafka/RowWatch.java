@@ -54,11 +54,6 @@ final class RowWatch {
   Map<Option, String> review(UpstreamTable table, Relation.Table local, String slot) {
     if (running == null) {
       startIfDue(table, local, slot);
-    } else if (!mustBeEqual(local)) {
-      // The table may have got another source meanwhile, whose rows would seem left over.
-      running.cancel(true);
-      running = null;
-      isDenied = false;
     } else if (running.state() == Future.State.SUCCESS) {
       return running
           .resultNow()
@@ -119,9 +114,8 @@ final class RowWatch {
   }
 
   private boolean mustBeEqual(Relation.Table local) {
-    return new Unchecked(source).hasAtMost(Check.TRANSACTIONS)
+    return !new Unchecked(source).has(Check.ROWS)
         && source.option(Option.START).filter(start -> !start.equals("earliest")).isEmpty()
-        && local.options().retention().isEmpty()
-        && !Reload.hasOtherSources(source, shift.database.catalog());
+        && local.options().retention().isEmpty();
   }
 }

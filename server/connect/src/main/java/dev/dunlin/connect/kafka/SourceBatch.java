@@ -75,29 +75,6 @@ final class SourceBatch {
     return events;
   }
 
-  void replaceEffect(int event, Decoder.Effect effect) {
-    Event old = events.get(event);
-    events.set(
-        event,
-        new Event(
-            old.record, effect, old.error, old.targets, old.nextStampMicros, old.transaction));
-  }
-
-  /** The record of one of its events, which must all be of one partition. */
-  ConsumerRecord<byte[], byte[]> recordAt(long offset) {
-    int low = 0;
-    int high = events.size() - 1;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (events.get(middle).record().offset() < offset) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return events.get(low).record();
-  }
-
   Optional<Stall> stall() {
     return stall;
   }
@@ -116,8 +93,7 @@ final class SourceBatch {
   }
 
   /** The next record is an event of this transaction, or else of none whose end is told. */
-  void notePart(
-      ConsumerRecord<byte[], byte[]> record, @Nullable TransactionMark mark, long seenMillis) {
+  void notePart(ConsumerRecord<byte[], byte[]> record, @Nullable TransactionMark mark) {
     if (parts.isEmpty()
         || !(mark == null ? parts.getLast().isFree() : parts.getLast().isOf(mark))) {
       if (parts.isEmpty() && !events.isEmpty()) {
@@ -126,7 +102,7 @@ final class SourceBatch {
       parts.add(new TransactionPart(events.size(), record.timestamp()));
     }
     if (mark != null) {
-      parts.getLast().add(mark, seenMillis);
+      parts.getLast().add(mark);
     }
   }
 

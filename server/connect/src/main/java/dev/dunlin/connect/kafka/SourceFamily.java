@@ -5,18 +5,14 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Option;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * The sources that follow one Debezium connector. A transaction may have events in any of their
  * partitions, so one node reads them all, with a reader for each.
- *
- * @param expected those that may turn out to be members, or to follow another table than it seems
  */
-record SourceFamily(List<Member> members, List<RenamedTopics.Expected> expected) {
+record SourceFamily(List<Member> members) {
   /** Each takes a thread and its own connections. A source with more is in no family. */
   static final int PARTITIONS_MAX = 32;
 
@@ -27,27 +23,15 @@ record SourceFamily(List<Member> members, List<RenamedTopics.Expected> expected)
 
   /**
    * @param table as {@link #tableKey} has it
-   * @param relation the table that it feeds
    * @param joinedMillis when it was last told where to begin. It may never read earlier events
    */
-  record Member(
-      int id,
-      String name,
-      String table,
-      String relation,
-      List<Partition> partitions,
-      long joinedMillis) {
-    /** Whether a row may move between the two, which bring different tables into one. */
-    boolean sharesKeysWith(Member other) {
-      return relation.equals(other.relation) && !table.equals(other.table);
-    }
+  record Member(int id, String name, String table, List<Partition> partitions, long joinedMillis) {
 
     static Member of(Connector source) {
       return new Member(
           source.id(),
           source.name(),
-          tableOf(source),
-          source.relation(),
+          UpstreamOrigin.tableOf(source).orElse(tableKey(source.topic())),
           IntStream.range(0, source.partitions())
               .mapToObj(number -> new Partition(source.id(), number))
               .toList(),
@@ -58,25 +42,14 @@ record SourceFamily(List<Member> members, List<RenamedTopics.Expected> expected)
   /** It has no members if the source can be in none. */
   static SourceFamily of(Connector source, Connectors connectors) {
     if (!admits(source)) {
-      return new SourceFamily(List.of(), List.of());
+      return new SourceFamily(List.of());
     }
     String prefix = prefixOf(source);
     return new SourceFamily(
         connectors.all().stream()
             .filter(other -> admits(other) && prefixOf(other).equals(prefix))
             .map(Member::of)
-            .toList(),
-        RenamedTopics.expectedBy(source, connectors));
-  }
-
-  private static String tableOf(Connector source) {
-    Optional<String> given = source.option(Option.DATABASE_TABLE);
-    return tableKey(
-        given
-            .filter(name -> name.contains("."))
-            .or(() -> source.option(Option.EVENT_TABLE))
-            .or(() -> given)
-            .orElse(source.topic()));
+            .toList());
   }
 
   /** When a source was created, or last told where to begin. It is 0 if that is not known. */
@@ -97,18 +70,6 @@ record SourceFamily(List<Member> members, List<RenamedTopics.Expected> expected)
         .orElse(table == 0 ? source.topic() : source.topic().substring(0, table));
   }
 
-  /**
-   * What to log on finding that a source's connector has this prefix. Only the first such finding
-   * counts, since several connectors may write one topic.
-   */
-  static Map<Option, String> optionsFor(Connector source, String prefix) {
-    return prefix.isEmpty()
-            || source.option(Option.TOPIC_PREFIX).isPresent()
-            || prefixOf(source).equals(prefix + ".")
-        ? Map.of()
-        : Map.of(Option.TOPIC_PREFIX, prefix);
-  }
-
   /** The point of the ring whose owner reads for this source's family. */
   static long pointOf(Connector source) {
     return Hashing.combine(0, prefixOf(source).hashCode());
@@ -121,7 +82,7 @@ record SourceFamily(List<Member> members, List<RenamedTopics.Expected> expected)
 
   /** Whether a transaction can have events in several of its partitions. */
   boolean spansPartitions() {
-    return partitionCount() > 1 || !expected.isEmpty();
+    return partitionCount() > 1;
   }
 
   int partitionCount() {

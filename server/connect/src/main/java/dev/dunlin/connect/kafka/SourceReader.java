@@ -7,6 +7,7 @@ import dev.dunlin.connect.kafka.Gathering.Taken;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.FedColumns;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.rows.transaction.Clocks;
@@ -71,7 +72,7 @@ final class SourceReader {
     this.account = account;
     source = shift.connector;
     ends = new PartitionEnds(shift, topic);
-    writes = new SourceWrites(shift, ends, topic);
+    writes = new SourceWrites(shift, ends);
     decoder = new Decoder(source, writes.table());
     transactions = new UpstreamTransactions(source, transactionEnds, resent);
     familyWrites =
@@ -114,6 +115,7 @@ final class SourceReader {
             account.consumer(shift.connector, fetchBytes, Map.of())) {
       SourceReader reader =
           new SourceReader(shift, topic, consumer, account, transactionEnds, resent);
+      reader.checkSetUp();
       reader.look();
       reader.resume();
       while (reader.step()) {
@@ -205,7 +207,7 @@ final class SourceReader {
   }
 
   private FamilyWrites.Outcome save(SourceBatch batch, Gathering gathering) {
-    if (joinsAnotherFamily()
+    if (logAny(decoder.doubts.origin.optionsToLog())
         || logAny(UnaskedRounding.optionsFor(source, decoder.rows))
         || logAny(FedColumns.with(source, writes.table(), decoder.rows.newlyFedColumns()))) {
       return FamilyWrites.Outcome.ALTERED;
@@ -228,7 +230,10 @@ final class SourceReader {
             .filter(_ -> !batch.parts().stream().allMatch(TransactionPart::isFree))
             .filter(joint -> joint.family().spansPartitions())
             .map(joint -> joint.save(batch, saving, gathering, this::lookWhileWaiting))
-            .orElseGet(() -> saveAlone(batch, saving));
+            .orElseGet(() ->
+                saving.saveThrough(batch.end())
+                    ? FamilyWrites.Outcome.DONE
+                    : FamilyWrites.Outcome.ALTERED);
     if (outcome == FamilyWrites.Outcome.MORE) {
       gathering.takeMore();
     } else if (outcome == FamilyWrites.Outcome.DONE) {
@@ -239,22 +244,6 @@ final class SourceReader {
       }
     }
     return outcome;
-  }
-
-  private FamilyWrites.Outcome saveAlone(SourceBatch batch, SourceWrites.Saving saving) {
-    TransactionMark last = transactions.newest();
-    if (batch.end() > 0 && familyWrites.filter(joint -> joint.mayRace(last)).isPresent()) {
-      return familyWrites.orElseThrow().saveInTurn(batch, saving, requireNonNull(last));
-    }
-    return saving.saveThrough(batch.end())
-        ? FamilyWrites.Outcome.DONE
-        : FamilyWrites.Outcome.ALTERED;
-  }
-
-  /** Logs the connector's prefix and the table, if an event shows that the topic was renamed. */
-  private boolean joinsAnotherFamily() {
-    TransactionMark event = transactions.newest();
-    return event != null && logAny(RenamedTopics.optionsFor(source, event));
   }
 
   /** Says whether there was anything to log. The batch is then read again. */
@@ -368,7 +357,6 @@ final class SourceReader {
           ends.obstacle(part, at.offset())
               .or(() -> shift.standstill.obstacle(part, at.offset()))
               .or(shift.upstream::warning)
-              .or(decoder.doubts::warning)
               .or(() -> UnaskedRounding.warning(source));
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
@@ -487,6 +475,19 @@ final class SourceReader {
     backlog.review();
     newPartitions.review(ends.readable());
     compaction.sawEnds(ends.readable());
+  }
+
+  /** An earlier release may have let in what CREATE SOURCE now refuses. */
+  private void checkSetUp() {
+    ConnectorTables.checkSharing(source, shift.database.catalog());
+    new Unchecked(source).checkNames();
+    if (source.isDebezium()
+        && topic.ends(partitionCount).values().stream().allMatch(end -> end == 0)) {
+      UpstreamOrigin.whyUntold(source, topic)
+          .ifPresent(untold -> {
+            throw new Unchecked(source).stall(List.of(untold));
+          });
+    }
   }
 
   private void watchForStandstill() {

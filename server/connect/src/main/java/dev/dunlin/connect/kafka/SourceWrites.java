@@ -54,19 +54,18 @@ final class SourceWrites {
   private final Relation.Table table;
   private final SettledReads reads;
   private final KeyLookup lookup;
-  private final RivalSources rivals;
+
   private Optional<Sent> sent = Optional.empty();
 
   /** The last batch's records, if the shards may leave some out. */
   private List<ConsumerRecord<byte[], byte[]>> stamped = List.of();
 
-  SourceWrites(Shift shift, PartitionEnds ends, Topic topic) {
+  SourceWrites(Shift shift, PartitionEnds ends) {
     this.shift = shift;
     this.ends = ends;
     table = findTable();
     reads = SettledReads.of(shift, table);
     lookup = new KeyLookup(reads);
-    rivals = new RivalSources(shift, table, topic);
   }
 
   Relation.Table table() {
@@ -94,12 +93,7 @@ final class SourceWrites {
       Batch rejects,
       Mutation.Sourced ahead,
       Mutation.Sourced rows,
-      SourceBatch batch,
-      int end) {
-    Draft with(Mutation.Sourced others) {
-      return new Draft(source, table, rejects, ahead, others, batch, end);
-    }
-  }
+      int end) {}
 
   /** The saving of one batch, as it is now. All earlier batches must be saved. */
   final class Saving {
@@ -108,7 +102,6 @@ final class SourceWrites {
     private final boolean beatsTombstones;
     private final OptionalLong settledVersion;
     private final Waves waves;
-    private final RivalSources.Judge judge;
 
     Saving(
         SourceBatch batch,
@@ -119,7 +112,7 @@ final class SourceWrites {
       this.batch = batch;
       this.winsTies = winsTies;
       this.settledVersion = settledVersion;
-      judge = rivals.new Judge(batch);
+
       // A database may insert a deleted key again, with any revision.
       beatsTombstones =
           isFromDatabase
@@ -147,7 +140,7 @@ final class SourceWrites {
      *     again
      */
     boolean saveThrough(int end) {
-      select(end);
+      waves.select(batch.savedEvents(), end);
       while (waves.hasNext()) {
         finish();
         if (isAltered()) {
@@ -167,7 +160,7 @@ final class SourceWrites {
 
     /** As many of the unsaved events before this one as make one wave. */
     Draft draft(int end) {
-      select(end);
+      waves.select(batch.savedEvents(), end);
       return draftOf(waves.next(true));
     }
 
@@ -177,11 +170,6 @@ final class SourceWrites {
         stamped =
             batch.events().subList(0, batch.end()).stream().map(SourceBatch.Event::record).toList();
       }
-    }
-
-    private void select(int end) {
-      judge.withdrawOutdated(batch.savedEvents(), Math.min(end, batch.end()));
-      waves.select(batch.savedEvents(), end);
     }
 
     private Draft draftOf(Waves.Wave wave) {
@@ -200,21 +188,15 @@ final class SourceWrites {
               wave.isGuarded(),
               settledVersion,
               beatsTombstones),
-          batch,
           waves.position());
     }
   }
 
   /** Saves guarded waves in one version. False if a guard has failed, or they are too large. */
   boolean commit(List<Draft> drafts) {
-    Optional<List<Draft>> settled = SharedKeys.settle(drafts);
-    if (settled.isEmpty()) {
-      shift.pause(PAUSE_MILLIS_MIN);
-      return false;
-    }
     // A commit's writes have no order, and a key may have moved between a source's partitions.
     Map<List<Object>, List<Draft>> bySource = new LinkedHashMap<>();
-    for (Draft draft : settled.get()) {
+    for (Draft draft : drafts) {
       prepare(draft);
       if (!draft.rows().rows().isEmpty()) {
         bySource
@@ -363,9 +345,6 @@ final class SourceWrites {
     if (partitionCount > 1) {
       return Optional.of(
           "The topic has several partitions, and nothing says which of their records came before this one.");
-    }
-    if (Reload.hasOtherSources(shift.connector, shift.database.catalog())) {
-      return Optional.of("Other sources feed the table, and nothing says which rows are theirs.");
     }
     return table.options().revision().isPresent()
         ? Optional.of("The table has a revision column, so its tombstones could beat later rows.")

@@ -56,16 +56,10 @@ final class StoredRows {
   /** The keys that an event of the wave has deleted, with no row of its own to be rejected. */
   private final Set<List<@Nullable Object>> emptied = new HashSet<>();
 
-  /** In a joint commit, a key's last row if that lost. Another source may delete the stored one. */
-  private final Map<List<@Nullable Object>, @Nullable Object[]> outranked = new HashMap<>();
-
-  private final boolean isJoint;
-
   /** What was read, and each copy of a stored text in an event's row. */
   private long bytes;
 
-  StoredRows(Relation.Table table, FormerDefaults formerDefaults, boolean isJoint) {
-    this.isJoint = isJoint;
+  StoredRows(Relation.Table table, FormerDefaults formerDefaults) {
     this.formerDefaults = formerDefaults;
     this.table = table;
   }
@@ -129,7 +123,7 @@ final class StoredRows {
     @Nullable Object[] deleted = effect.deleted();
     @Nullable Object[] stored = effect.stored();
     if (!isAsExpected(effect)) {
-      throw requireNonNull(effect.needs().expected()).misfit();
+      throw ReplicaIdentity.keyNotSent();
     }
     if (deleted != null && isAmbiguous(deleted, effect.needs().revision())) {
       throw OldRevisions.inDoubt();
@@ -142,8 +136,6 @@ final class StoredRows {
       if (!loses(stored)) {
         checkOmissions(stored, effect.needs().omitted());
         change(stored, stored);
-      } else if (isJoint) {
-        outranked.put(keyOf(table, stored), stored);
       }
     }
     if (deleted != null && !loses(deleted)) {
@@ -157,7 +149,6 @@ final class StoredRows {
 
   private void change(@Nullable Object[] key, @Nullable Object @Nullable [] row) {
     rows.put(keyOf(table, key), row);
-    outranked.remove(keyOf(table, key));
   }
 
   /** It holds for the row that was read, so that a wave which is made again gets through. */
@@ -211,7 +202,7 @@ final class StoredRows {
     if (unsent.isEmpty()) {
       return;
     }
-    @Nullable Object[] old = outranked.getOrDefault(keyOf(table, row), row(row));
+    @Nullable Object[] old = row(row);
     if (old == null) {
       throw new SqlException(SqlState.INVALID_TEXT, NONE_STORED)
           .withDetail("Give its table REPLICA IDENTITY FULL.")

@@ -75,6 +75,15 @@ final class Topic implements AutoCloseable {
     return new Shape(id, found.partitions().size());
   }
 
+  /** Whether the brokers have another topic of this name, which this user may know of. */
+  boolean hasSibling(String name) {
+    try {
+      return !Outcomes.of(admin.describeTopics(List.of(name)).allTopicNames()).isEmpty();
+    } catch (UnknownTopicOrPartitionException | AuthorizationException _) {
+      return false;
+    }
+  }
+
   String clusterId() {
     return String.valueOf(Outcomes.of(admin.describeCluster().clusterId()));
   }

@@ -1,6 +1,5 @@
 package dev.dunlin.connect.kafka;
 
-import dev.dunlin.plan.connect.Connector;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,7 +13,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the earlier records of a reader's partition one by one, with a consumer of its own. */
+/**
+ * Reads the earlier records of a reader's partition one by one, with a consumer of its own. No
+ * budget counts them.
+ */
 final class TopicCursor implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int FETCH_BYTES = 256 << 10;
@@ -25,25 +27,12 @@ final class TopicCursor implements AutoCloseable {
   private final Deque<ConsumerRecord<byte[], byte[]>> polled = new ArrayDeque<>();
 
   TopicCursor(Shift shift, int part) {
-    this(shift, shift.connector, part, 1);
-  }
-
-  /**
-   * For a partition of any source. No budget counts its records, so few may be unpacked at a time.
-   */
-  TopicCursor(Shift shift, Connector source, int part, int pollRecords) {
     this.shift = shift;
-    partition = new TopicPartition(source.topic(), part);
+    partition = new TopicPartition(shift.connector.topic(), part);
     consumer =
         ClientSettings.consumer(
-            source,
-            Map.of(
-                "fetch.max.bytes",
-                FETCH_BYTES,
-                "fetch.max.wait.ms",
-                10,
-                "max.poll.records",
-                pollRecords));
+            shift.connector,
+            Map.of("fetch.max.bytes", FETCH_BYTES, "fetch.max.wait.ms", 10, "max.poll.records", 1));
     consumer.assign(List.of(partition));
   }
 

@@ -16,7 +16,6 @@ import tools.jackson.core.JsonToken;
  * @param id empty if it is in none, like a row of a snapshot
  * @param order its place among the transaction's events of its table, from 1. It is 0 unless the
  *     connector has {@code provide.transaction.metadata}
- * @param totalOrder the same among those of all tables
  * @param prefix that of the connector's topics
  * @param lastCommit in PostgreSQL's WAL, where the commit before this transaction's is, or 0
  * @param lsn where the event is there, or 0
@@ -25,14 +24,12 @@ import tools.jackson.core.JsonToken;
 record TransactionMark(
     String id,
     long order,
-    long totalOrder,
     String table,
     String prefix,
     long lastCommit,
     long lsn,
     long commitMillis) {
-  private static final Pattern SEQUENCE =
-      Pattern.compile("\\[(?:null|\"(\\d{1,18})\"),\"(\\d{1,18})\"]");
+  static final Pattern SEQUENCE = Pattern.compile("\\[(?:null|\"(\\d{1,18})\"),\"(\\d{1,18})\"]");
 
   /** Empty for a tombstone, or a record that cannot be read. */
   static Optional<TransactionMark> of(Envelope envelope, byte @Nullable [] value) {
@@ -55,8 +52,7 @@ record TransactionMark(
         new TransactionMark(
             isStreamed ? id : "",
             number(transaction.get("data_collection_order")),
-            number(transaction.get("total_order")),
-            source.getOrDefault("schema", source.get("db")) + "." + source.get("table"),
+            tableOf(source),
             source.getOrDefault("name", ""),
             hasSequence ? number(sequence.group(1)) : 0,
             hasSequence ? number(sequence.group(2)) : 0,
@@ -71,29 +67,6 @@ record TransactionMark(
   /** Unlike {@link #isBefore}, it is not deceived by a database that was restored. */
   boolean isSurelyBefore(TransactionMark other) {
     return other.hasPlace() && isBefore(other) && commitMillis <= other.commitMillis;
-  }
-
-  /** Whether the database's order has it before the other, which may be of any table. */
-  boolean precedes(TransactionMark other) {
-    if (!id.equals(other.id)) {
-      return isBefore(other) || (!other.isBefore(this) && commitMillis < other.commitMillis);
-    }
-    // A connector that starts within a transaction counts anew.
-    return lsn == other.lsn ? totalOrder < other.totalOrder : lsn < other.lsn;
-  }
-
-  /** Whether it is earlier than the other, which is of another table, or of its transaction. */
-  boolean isNoLaterThan(TransactionMark other) {
-    if (!id.equals(other.id)) {
-      return precedes(other);
-    }
-    return !id.isEmpty()
-        || ((lsn > 0 && other.lsn > 0) ? lsn < other.lsn : commitMillis < other.commitMillis);
-  }
-
-  /** Whether nothing orders it with others, as with a record that is no event. */
-  boolean isBlank() {
-    return id.isEmpty() && lsn == 0 && commitMillis == 0;
   }
 
   /** Whether it is of a transaction, and has a place in the WAL. */
@@ -115,10 +88,10 @@ record TransactionMark(
   private static void read(
       JsonParser parser, Map<String, String> source, Map<String, String> transaction) {
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
-      if (isObject && name.equals("source")) {
+      parser.nextToken();
+      if (name.equals("source")) {
         readScalars(parser, source);
-      } else if (isObject && name.equals("transaction")) {
+      } else if (name.equals("transaction")) {
         readScalars(parser, transaction);
       } else {
         parser.skipChildren();
@@ -126,7 +99,19 @@ record TransactionMark(
     }
   }
 
-  private static void readScalars(JsonParser parser, Map<String, String> into) {
+  /**
+   * With its schema, or its database if that has no schemas. {@code source} is an event's block.
+   */
+  static String tableOf(Map<String, String> source) {
+    return source.getOrDefault("schema", source.get("db")) + "." + source.get("table");
+  }
+
+  /** Takes the plain fields of the value that the parser is at, if that is an object. */
+  static void readScalars(JsonParser parser, Map<String, String> into) {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return;
+    }
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       JsonToken token = parser.nextToken();
       if (token.isScalarValue() && token != JsonToken.VALUE_NULL) {

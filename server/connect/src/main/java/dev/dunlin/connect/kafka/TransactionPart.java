@@ -12,9 +12,6 @@ final class TransactionPart {
   /** That of its first record. */
   final long timestampMillis;
 
-  /** By this node's clock, a time at which Kafka had its last event. */
-  volatile long seenMillis;
-
   /** Null until it has been found. */
   volatile TransactionEnds.@Nullable End end;
 
@@ -28,8 +25,8 @@ final class TransactionPart {
     this.timestampMillis = timestampMillis;
   }
 
-  void add(TransactionMark event, long eventSeenMillis) {
-    seenMillis = eventSeenMillis;
+  void add(TransactionMark event) {
+
     last = event;
     isFree = false;
     count++;

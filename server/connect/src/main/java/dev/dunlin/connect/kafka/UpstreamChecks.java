@@ -53,14 +53,14 @@ final class UpstreamChecks {
       Set.of("_text", "_varchar", "_int4", "_int8", "_uuid");
 
   private final Connector source;
-  private final Unchecked unchecked;
+
   private final Optional<ConnectApi> connector;
   private final Optional<UpstreamDatabase> database;
 
   /** Throws an error for the client if the options are wrong. */
   UpstreamChecks(Connector source) {
     this.source = source;
-    unchecked = new Unchecked(source);
+
     connector =
         asks(source, Check.CONNECTOR) ? Optional.of(new ConnectApi(source)) : Optional.empty();
     database =
@@ -83,6 +83,7 @@ final class UpstreamChecks {
     boolean callsForCheck = given.stream().anyMatch(UpstreamChecks::callsForCheck);
     if (!source.format().equals("debezium")) {
       if (callsForCheck
+          || given.contains(Option.TOPIC_PREFIX)
           || !source.list(Option.UNCHECKED).stream()
               .map(String::strip)
               .allMatch(Check.PLACEHOLDERS.word()::equalsIgnoreCase)) {
@@ -91,10 +92,14 @@ final class UpstreamChecks {
       }
       return Map.of();
     }
+    new Unchecked(source).checkNames();
     UpstreamChecks checks = new UpstreamChecks(source);
     Map<Option, String> learned = new TreeMap<>();
     if (given.contains(Option.TOPIC) || given.contains(Option.START_OFFSETS)) {
       learned.put(Option.JOINED_MILLIS, Long.toString(System.currentTimeMillis()));
+    }
+    if (given.contains(Option.DATABASE_TABLE)) {
+      learned.put(Option.EVENT_ORIGIN, "");
     }
     if (!callsForCheck) {
       return learned;
@@ -103,24 +108,24 @@ final class UpstreamChecks {
     if (answers.failure().isPresent()) {
       throw answers.failure().get();
     }
-    List<Finding> faults =
-        new ArrayList<>(new UpstreamChecks(source.with(learned)).faults(answers, local));
+    List<Finding> faults = checks.faults(answers, local);
+    if (!faults.isEmpty()) {
+      throw Finding.error(faults);
+    }
     // The rows of a snapshot do not show this.
     if (given.contains(Option.TOPIC)
         && answers
             .connector()
             .filter(answer -> answer.settings().lacksTransactionMetadata())
             .isPresent()) {
-      faults.addAll(
-          EventDoubts.lacking(source, new EventDoubts.Origin(answers.table().isPresent(), true)));
-    }
-    if (!faults.isEmpty()) {
-      throw checks.unchecked.refusal(faults);
+      EventDoubts.refuseIfLacking(
+          source, new EventDoubts.Sender(answers.table().isPresent(), true));
     }
     answers
         .connector()
         .flatMap(answer -> answer.settings().prefix())
-        .ifPresent(prefix -> learned.putAll(SourceFamily.optionsFor(source, prefix)));
+        .filter(prefix -> !prefix.isEmpty())
+        .ifPresent(prefix -> learned.put(Option.TOPIC_PREFIX, prefix));
     if (source.option(Option.ACCEPT_TABLE).isPresent()) {
       learned.putAll(FormerNames.accepted(source, local));
       learned.putAll(
@@ -145,7 +150,7 @@ final class UpstreamChecks {
    */
   Map<Option, String> firstBaseline(UpstreamTable table, Relation.Table local) {
     List<OptionalLong> oldest =
-        source.option(Option.ACCEPT_TABLE).isPresent() ? List.of() : oldestTransactions();
+        source.option(Option.ACCEPT_TABLE).isPresent() ? List.of() : oldestTransactions(local);
     return Map.of(
         Option.TABLE_BASELINE,
         TableBaseline.of(table, local).text(),
@@ -155,9 +160,9 @@ final class UpstreamChecks {
         oldest.isEmpty() ? source.option(Option.COMPARISON_DUE).orElse("") : "true");
   }
 
-  private List<OptionalLong> oldestTransactions() {
+  private List<OptionalLong> oldestTransactions(Relation.Table local) {
     try (Topic topic = new Topic(source)) {
-      return FirstEvents.of(source, topic).stream().map(ChangeEvent::transactionId).toList();
+      return FirstEvents.of(source, local, topic).stream().map(ChangeEvent::transactionId).toList();
     } catch (KafkaException cause) {
       throw unanswered("the brokers", cause);
     }
@@ -186,7 +191,7 @@ final class UpstreamChecks {
 
   /** Blocks. */
   Answers ask() {
-    TableName name = tableName();
+    TableName name = tableName(source);
     Optional<SqlException> failure = Optional.empty();
     Optional<ConnectApi.Answer> answer = Optional.empty();
     if (connector.isPresent()) {
@@ -212,11 +217,11 @@ final class UpstreamChecks {
   List<Finding> faults(Answers answers, Relation.Table local) {
     List<Finding> faults = new ArrayList<>();
     Optional<DebeziumSettings> settings = answers.connector().map(ConnectApi.Answer::settings);
-    settings.ifPresent(known -> faults.addAll(known.findings(source.topic(), tableName())));
+    settings.ifPresent(known -> faults.addAll(known.findings(source.topic(), tableName(source))));
     if (answers.lacksTable()) {
       faults.add(
           Check.DATABASE.found(
-              "the database has no table " + tableName(),
+              "the database has no table " + tableName(source),
               "If it has another name, give that as the option database_table."));
     }
     answers
@@ -227,7 +232,7 @@ final class UpstreamChecks {
           TableChecks.ofArrays(table, local, ARRAYS_WITH_PLACEHOLDERS).ifPresent(faults::add);
           for (UpstreamTable.Column column : table.columnsFollowedBy(local)) {
             settings
-                .flatMap(known -> known.ofColumn(tableName() + "." + column.name()))
+                .flatMap(known -> known.ofColumn(tableName(source) + "." + column.name()))
                 .ifPresent(faults::add);
             if (column.baseType().equals("timestamp")
                 && settings.filter(DebeziumSettings::hidesTimeUnits).isPresent()) {
@@ -236,29 +241,25 @@ final class UpstreamChecks {
             }
           }
         });
-    // A source of format 7 or earlier was let in with its types, and an upgrade must not stop it.
-    if (source.option(Option.JOINED_MILLIS).isPresent()) {
-      faults.addAll(misfits(answers, local));
-    }
-    return unchecked.without(faults);
+    faults.addAll(misfits(answers, local));
+    return faults;
   }
 
   /** The columns that get {@linkplain DebeziumTypes other values} than the database has. */
-  List<Finding> misfits(Answers answers, Relation.Table local) {
+  private static List<Finding> misfits(Answers answers, Relation.Table local) {
     boolean hasSchemas =
         answers.connector().filter(answer -> answer.settings().lacksSchemas()).isEmpty();
-    return unchecked.without(
-        answers.table().stream()
-            .flatMap(table -> table.columnsFollowedBy(local).stream())
-            .map(column ->
-                DebeziumTypes.misfit(
-                    column, local.types().get(column.placeIn(local).orElseThrow()), hasSchemas))
-            .flatMap(Optional::stream)
-            .toList());
+    return answers.table().stream()
+        .flatMap(table -> table.columnsFollowedBy(local).stream())
+        .map(column ->
+            DebeziumTypes.misfit(
+                column, local.types().get(column.placeIn(local).orElseThrow()), hasSchemas))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** Debezium names a topic by a prefix, the schema and the table. */
-  private TableName tableName() {
+  static TableName tableName(Connector source) {
     String text = source.option(Option.DATABASE_TABLE).orElse(source.topic());
     List<String> parts = List.of(text.split("\\.", -1));
     return new TableName(

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.connect.upstream.Check;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.plan.connect.Option;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -39,10 +38,6 @@ final class UpstreamTransactions {
   private boolean isMetResent;
   private boolean isRepeating;
   private long takenAtMillis;
-  private long highestOffset = -1;
-
-  /** When that offset was first read. A batch that is read again need not wait again. */
-  private long highestSeenMillis;
 
   UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent) {
     this.resent = resent;
@@ -50,9 +45,7 @@ final class UpstreamTransactions {
     this.ends = ends;
     envelope = new Envelope(source);
     isActive = SourceFamily.admits(source);
-    mayTear =
-        source.option(Option.NEEDS_CHECKS).isEmpty()
-            || new Unchecked(source).has(Check.TRANSACTIONS);
+    mayTear = new Unchecked(source).has(Check.TRANSACTIONS);
   }
 
   /** Reading begins again at an earlier place. */
@@ -84,15 +77,10 @@ final class UpstreamTransactions {
       startWaiting();
       return false;
     }
-    if (record.offset() > highestOffset) {
-      highestOffset = record.offset();
-      highestSeenMillis = System.currentTimeMillis();
-    }
     met.ifPresent(mark -> {
       isRepeating = isRepeat(mark);
       newest = isRepeating ? newest : mark;
-      batch.notePart(
-          record, !mark.id().isEmpty() && mark.order() > 0 ? newest : null, highestSeenMillis);
+      batch.notePart(record, !mark.id().isEmpty() && mark.order() > 0 ? newest : null);
       startWaiting();
       if (!mark.id().isEmpty() && (mark.order() > 0 || source.partitions() == 1)) {
         batch.beginTransaction();

@@ -98,10 +98,10 @@ final class UpstreamWatch {
       if (pastFault().isEmpty()) {
         save(Option.PAST_FAULT, faults.getFirst().check() + " " + faults.getFirst().problem());
       }
-      throw unchecked.stall(faults);
+      throw Finding.error(faults);
     }
     List<Finding> doubts = new ArrayList<>(pastFault().stream().toList());
-    doubts.addAll(unchecked.without(EarlierChanges.of(source)));
+    doubts.addAll(EarlierChanges.of(source));
     latest.table().ifPresent(table -> doubts.addAll(unsentChanges(table, local)));
     Optional<String> slot = latest.connector().flatMap(answer -> answer.settings().slot());
     if (doubts.isEmpty() && latest.table().isPresent() && slot.isPresent()) {
@@ -122,11 +122,7 @@ final class UpstreamWatch {
             .or(() ->
                 latest
                     .failure()
-                    .or(() ->
-                        Optional.of(checks.misfits(latest, local))
-                            .filter(misfits -> !misfits.isEmpty())
-                            .or(() -> rows.denial().map(List::of))
-                            .map(unchecked::stall))
+                    .or(() -> rows.denial().map(List::of).map(unchecked::stall))
                     .map(failure -> "reading goes on, but " + Outcomes.describe(failure)));
   }
 
@@ -137,13 +133,12 @@ final class UpstreamWatch {
     }
     TableBaseline old = baseline.get();
     List<Finding> changes =
-        unchecked.without(
-            Stream.of(
-                    old.unsentChanges(table, local).stream(),
-                    old.passingIdentity(table).stream(),
-                    old.movedColumns(table, local).stream())
-                .flatMap(some -> some)
-                .toList());
+        Stream.of(
+                old.unsentChanges(table, local).stream(),
+                old.passingIdentity(table).stream(),
+                old.movedColumns(table, local).stream())
+            .flatMap(some -> some)
+            .toList();
     if (changes.isEmpty()) {
       old.next(table, local)
           .ifPresent(next ->
@@ -159,7 +154,6 @@ final class UpstreamWatch {
     return source
         .option(Option.PAST_FAULT)
         .map(text -> text.split(" ", 2))
-        .filter(parts -> !unchecked.has(parts[0]))
         .map(parts ->
             new Finding(
                 parts[0],
@@ -168,12 +162,8 @@ final class UpstreamWatch {
   }
 
   private String describe(Finding doubt) {
-    return "%s. %s Reading goes on. Once the table's rows are right, use %s. To ignore such cases, set %s"
-        .formatted(
-            doubt.problem(),
-            doubt.remedy(),
-            unchecked.alter("accept_table = 'true'"),
-            unchecked.optionFor(List.of(doubt)));
+    return "%s. %s Reading goes on. Once the table's rows are right, use %s"
+        .formatted(doubt.problem(), doubt.remedy(), unchecked.alter("accept_table = 'true'"));
   }
 
   private void save(Option option, String value) {

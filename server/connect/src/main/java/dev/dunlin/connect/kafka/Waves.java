@@ -148,7 +148,7 @@ final class Waves {
       if (isJoint) {
         rows.keepWhole();
       }
-      Wave wave = make(rows, isJoint);
+      Wave wave = make(rows);
       int whole = batch.transactionStart(next);
       if (whole < next) {
         if (whole == firstOfWave) {
@@ -174,11 +174,11 @@ final class Waves {
     }
   }
 
-  private Wave make(SourceRows rows, boolean isJoint) {
+  private Wave make(SourceRows rows) {
     List<Copy> copies = new ArrayList<>();
     if (needsStoredRows) {
       FormerDefaults defaults = new FormerDefaults(source, table, olderDefaults);
-      takeWithStoredRows(copies, rows, new StoredRows(table, defaults, isJoint));
+      takeWithStoredRows(copies, rows, new StoredRows(table, defaults));
     } else {
       next = limit();
       events.subList(firstOfWave, next).forEach(event -> add(event, rows, null));

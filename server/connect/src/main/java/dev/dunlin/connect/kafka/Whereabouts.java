@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A source has all its events once they are as many as the transaction's end says. But some may
  * be saved already, or be from before the source's start. So it also has all once each of its
  * partitions is <em>past</em> the transaction.
- *
- * <p>A row may move between two sources of one table, so the other's earlier transactions go first.
  */
 final class Whereabouts {
   /** A record may reach its partition so much later than a later record reaches another. */
@@ -61,55 +59,6 @@ final class Whereabouts {
       } else if (end == null) {
         search(member, Long.MAX_VALUE);
       }
-      if (transaction.hasPlace() && member.sharesKeysWith(asker.source)) {
-        // The record's timestamp is by another clock, and so may only shorten the wait.
-        long quietMillis =
-            Math.clamp(
-                part.timestampMillis + IN_FLIGHT_MILLIS,
-                part.seenMillis,
-                part.seenMillis + IN_FLIGHT_MILLIS);
-        member.partitions().forEach(partition -> searchEarlier(partition, quietMillis));
-      }
-    }
-    // Such a source joins once it reads its part. It may never read one from before its start.
-    for (RenamedTopics.Expected other : family.expected()) {
-      boolean mayHavePart =
-          end == null
-              || end.countOf(other.table()) > 0
-              || other.table().equals(asker.source.table());
-      if (mayHavePart
-          && committedMillis
-              >= Math.max(other.source().joinedMillis(), asker.source.joinedMillis())) {
-        awaited.addAll(other.source().partitions());
-      }
-    }
-  }
-
-  /** A partition has no more earlier events if it has a later one, or was drained late enough. */
-  private void searchEarlier(Partition partition, long quietMillis) {
-    Rendezvous.Reader reader = readers.get(partition);
-    if (reader == null) {
-      awaited.add(partition);
-      return;
-    }
-    if (!reader.cluster.equals(asker.reader.cluster) || isReachedBy(reader.saved)) {
-      return;
-    }
-    Offer offer = reader.offer;
-    if (offer != null) {
-      int end = offer.endOfPartsBefore(transaction);
-      if (end > offer.first() && offer.has(end - 1) && offer.failure == null) {
-        parts.merge(offer, end - 1, Math::max);
-        behind.add(partition);
-      } else if (end > offer.first()) {
-        awaited.add(partition);
-      }
-      if (end < offer.batch.parts().size()) {
-        return;
-      }
-    }
-    if (drainedMillis(reader, offer) <= quietMillis) {
-      awaited.add(partition);
     }
   }
 

@@ -2,7 +2,7 @@ package dev.dunlin.connect.upstream;
 
 import java.util.Locale;
 
-/** What a source makes sure of. The option {@code unchecked} names them in lower case. */
+/** What a source makes sure of. The option {@code unchecked} may name some, in lower case. */
 public enum Check {
   /** All of the connector's settings, and its state. */
   CONNECTOR,
@@ -17,8 +17,8 @@ public enum Check {
   PLACEHOLDERS,
   /** That a comparison finds no row which differs from the database's. */
   ROWS,
-  /** That no old event undoes a later one of another source of the table. */
-  MOVES,
+  /** That all events are of one table, and that repeated ones do no harm. */
+  EVENTS,
   /** That no version holds a part of the database's transaction. */
   TRANSACTIONS;
 

@@ -29,17 +29,9 @@ class DebeziumTypesTest {
           Optional.empty(), Optional.of(tableOf(REAL)), false, Optional.empty());
 
   @Test
-  void aMisfitStopsANewSource() {
-    Connector source = OLD.with(Map.of(Option.JOINED_MILLIS, "1"));
-    assertThat(new UpstreamChecks(source).faults(ANSWERS, LOCAL))
+  void aMisfitStopsEvenASourceOfAnEarlierRelease() {
+    assertThat(new UpstreamChecks(OLD).faults(ANSWERS, LOCAL))
         .anyMatch(DebeziumTypesTest::isMisfit);
-  }
-
-  @Test
-  void oneOfAnEarlierReleaseReadsOn() {
-    UpstreamChecks checks = new UpstreamChecks(OLD);
-    assertThat(checks.faults(ANSWERS, LOCAL)).noneMatch(DebeziumTypesTest::isMisfit);
-    assertThat(checks.misfits(ANSWERS, LOCAL)).anyMatch(DebeziumTypesTest::isMisfit);
   }
 
   @Test

@@ -173,26 +173,6 @@ class WavesTest {
   }
 
   @Test
-  void aTwinThatDiffersOnlyByANullStays() {
-    String empty = "{\"id\":%d,\"n\":null,\"body\":null}";
-    String filled = "{\"id\":%d,\"n\":null,\"body\":\"b\"}";
-    for (List<String> rows : List.of(List.of(empty, filled), List.of(filled, empty))) {
-      topic.clear();
-      for (int id = 1; id <= 2; id++) {
-        emitWithSchema(id, "d", rows.get(id - 1).formatted(id), null);
-        topic.getLast().headers().add("__debezium.newkey", key(id + 1).getBytes(UTF_8));
-        emitWithSchema(id + 1, "c", null, rows.get(id - 1).formatted(id + 1));
-      }
-      Batch changes = waves(0, topic.size(), 4).next().rows();
-      assertThat(
-              IntStream.range(0, changes.size())
-                  .mapToObj(row -> changes.weights()[row] * (Long) changes.row(row).getFirst()))
-          .as("keys, negative if deleted")
-          .containsExactly(-1L, 2L, 3L);
-    }
-  }
-
-  @Test
   void aRowThatOneTransactionCreatesAndDeletesGoes() {
     // The database gets the column in between.
     emitWithSchema(1, "c", null, "{\"id\":1,\"n\":1}");
@@ -210,17 +190,6 @@ class WavesTest {
         assertThat(waves.next().rejects().size()).as("from " + from).isZero();
       }
     }
-  }
-
-  @Test
-  void withNoSchemaOldValuesThatVaryTellTwinsApart() {
-    String event = "{\"op\":\"%s\",\"%s\":%s,\"source\":{\"txId\":8}}";
-    for (int id = 1; id <= 2; id++) {
-      emit(id, event.formatted("d", "before", row(id, 0, "body " + id)));
-      topic.getLast().headers().add("__debezium.newkey", key(id + 1).getBytes(UTF_8));
-      emit(id + 1, event.formatted("c", "after", row(id + 1, 0, "body " + id)));
-    }
-    assertThat(waves(0, topic.size(), 4).next().rejects().size()).isOne();
   }
 
   private void changeDatabase(Random random) {

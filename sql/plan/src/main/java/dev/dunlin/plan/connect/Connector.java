@@ -56,7 +56,11 @@ public record Connector(
 
   /** Whether a source's records are changes of keyed rows, and not just rows. */
   public boolean readsChanges() {
-    return format().equals("upsert") || format().equals("debezium");
+    return format().equals("upsert") || isDebezium();
+  }
+
+  public boolean isDebezium() {
+    return format().equals("debezium");
   }
 
   /** No node runs a paused sink or subscription. */

@@ -151,6 +151,31 @@ public final class ConnectorTables {
     }
   }
 
+  /** The other sources that feed a source's table. */
+  public static List<Connector> otherSources(Connector source, Catalog catalog) {
+    return catalog.connectors().all().stream()
+        .filter(other -> other.kind() == Connector.Kind.SOURCE && other.id() != source.id())
+        .filter(other -> other.relation().equals(source.relation()))
+        .toList();
+  }
+
+  /**
+   * A Debezium source must be its table's only source. Its deletes, truncates and unsent values
+   * name a row only by its key, and nothing stores which source wrote that row.
+   */
+  public static void checkSharing(Connector source, Catalog catalog) {
+    for (Connector other : otherSources(source, catalog)) {
+      if (source.kind() == Connector.Kind.SOURCE && (source.isDebezium() || other.isDebezium())) {
+        throw new SqlException(
+                SqlState.DEPENDENTS_EXIST,
+                "a Debezium source must be its table's only source, and %s feeds \"%s\" too"
+                    .formatted(other, source.relation()))
+            .withDetail(
+                "Give each source its own table, and unite those in a view with UNION ALL.");
+      }
+    }
+  }
+
   /**
    * That of a source or sink. It may have been renamed since this copy of the connector was made.
    */

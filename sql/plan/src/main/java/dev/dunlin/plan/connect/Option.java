@@ -60,12 +60,17 @@ public enum Option {
   DATABASE_TABLE(Use.SOURCE),
   ACCEPT_TABLE(Use.ALTERED_SOURCE, "true"),
   UNCHECKED(Use.SOURCE),
+  /** Only formats 7 and 8 wrote it, and nothing reads it. */
   NEEDS_CHECKS(Use.LEARNED),
   JOINED_MILLIS(Use.LEARNED),
-  /** The {@code topic.prefix} of a Debezium connector that renames this source's topic. */
-  TOPIC_PREFIX(Use.LEARNED),
-  /** The schema and the table that the first event of such a topic has named. */
+  /** The {@code topic.prefix} of a Debezium source's connector. That, or an event, may tell it. */
+  TOPIC_PREFIX(Use.SOURCE),
+  /**
+   * The schema and the table that its first event has named, as a topic's name would spell them.
+   */
   EVENT_TABLE(Use.LEARNED),
+  /** The exact names of that event's table, database and connector. */
+  EVENT_ORIGIN(Use.LEARNED),
   TABLE_BASELINE(Use.LEARNED),
   PAST_FAULT(Use.LEARNED),
   EARLIER_CHANGES(Use.LEARNED),
@@ -108,7 +113,7 @@ public enum Option {
   SLOT(Use.LEARNED),
   TABLES(Use.LEARNED),
   REWINDS(Use.LEARNED),
-  /** Where a Debezium source began, once a skip has changed its {@link #START_OFFSETS}. */
+  /** Only format 8 wrote it, and nothing reads it. */
   FIRST_OFFSETS(Use.LEARNED),
   FORMER_NAMES(Use.LEARNED),
   /** See {@link FormerNames#droppedPaths}. */

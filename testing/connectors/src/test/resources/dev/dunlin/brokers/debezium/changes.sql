@@ -7,10 +7,6 @@ UPDATE toasted SET words = reverse(words) WHERE id = 1; UPDATE toasted SET n = 2
 DELETE FROM reborn WHERE id = 0;
 DO $$ BEGIN FOR i IN 1..100 LOOP DELETE FROM reborn WHERE id = i; INSERT INTO reborn VALUES (i, 'new'); END LOOP; END $$;
 TRUNCATE emptied; INSERT INTO emptied VALUES (3);
-DELETE FROM by_index WHERE id = 1; UPDATE by_index SET code = 'deux' WHERE id = 2;
 DELETE FROM by_row WHERE id = 0; UPDATE by_row SET n = 5;
 DELETE FROM long_keys WHERE n = 1; UPDATE long_keys SET price = 3.5;
 UPDATE wide_arrays SET n = 1;
-UPDATE deferred SET id = id + 1 WHERE id < 10;
-INSERT INTO deferred VALUES (10, 'new'); DELETE FROM deferred WHERE code = 'old';
-INSERT INTO deferred VALUES (20, 'brief'); DELETE FROM deferred WHERE id = 20;

@@ -7,8 +7,6 @@ CREATE TABLE toasted (id int PRIMARY KEY, n int, words text, doc jsonb, raw text
   ints jsonb, longs jsonb, tags jsonb);
 CREATE TABLE reborn (id int PRIMARY KEY, state text, at timestamp NOT NULL) WITH (revision = 'at');
 CREATE TABLE emptied (id int PRIMARY KEY);
-CREATE TABLE by_index (id int PRIMARY KEY, code text, n int);
 CREATE TABLE by_row (id int PRIMARY KEY, code text, n int);
 CREATE TABLE long_keys (price numeric(8, 2), day date, at timestamp, n int, words text, PRIMARY KEY (price, day, at));
 CREATE TABLE wide_arrays (id int PRIMARY KEY, n int, floats jsonb);
-CREATE TABLE deferred (id int PRIMARY KEY, code text);

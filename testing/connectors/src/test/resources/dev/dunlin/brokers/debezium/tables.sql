@@ -25,10 +25,6 @@ INSERT INTO reborn SELECT g, 'old' FROM generate_series(0, 100) g;
 CREATE TABLE emptied (id int PRIMARY KEY);
 INSERT INTO emptied VALUES (1), (2);
 
-CREATE TABLE by_index (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int);
-ALTER TABLE by_index REPLICA IDENTITY USING INDEX by_index_code_key;
-INSERT INTO by_index VALUES (0, 'zero', 0), (1, 'one', 1), (2, 'two', 2);
-
 CREATE TABLE by_row (id int PRIMARY KEY, code text NOT NULL, n int);
 ALTER TABLE by_row REPLICA IDENTITY FULL;
 INSERT INTO by_row VALUES (0, 'zero', 0), (1, 'one', 1);
@@ -38,7 +34,3 @@ INSERT INTO long_keys SELECT id + 0.5, '2026-03-04', '2026-03-04 10:00:00.5', id
 
 CREATE TABLE wide_arrays (id int PRIMARY KEY, n int, floats float8[]);
 INSERT INTO wide_arrays SELECT 1, 0, array_agg(random()) FROM generate_series(1, 2000);
-
-CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE INITIALLY DEFERRED, code text);
-ALTER TABLE deferred REPLICA IDENTITY FULL;
-INSERT INTO deferred VALUES (1, 'a'), (2, 'b'), (3, 'c'), (10, 'old');
