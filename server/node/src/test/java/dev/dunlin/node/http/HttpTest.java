@@ -346,7 +346,36 @@ class HttpTest {
       while (lines.hasNext()) {
         last = event(lines);
       }
-      assertThat(last).contains("event: failure").last().asString().contains("42P01");
+      assertThat(last).contains("event: failure").anyMatch(line -> line.contains("42P01"));
+    }
+  }
+
+  /** By the HTML standard, a stream's first event sets the client's position even with no id. */
+  @Test
+  void theFirstEventOfAStreamKeepsItsClientsPosition() throws Exception {
+    first.sql("CREATE TABLE marks (id INT PRIMARY KEY)");
+    String path = "/v1/subscribe/marks";
+    String id;
+    try (Stream<String> stream = first.follow(path + "?snapshot=false").body()) {
+      Iterator<String> lines = stream.iterator();
+      List<String> columns = event(lines);
+      id = event(lines).getLast().substring("id: ".length());
+      assertThat(columns).contains("event: columns", "id: " + id);
+    }
+    first.sql("INSERT INTO marks VALUES (1)");
+
+    assertThat(firstEvent(second, path + "?after=" + id)).contains("event: columns", "id: " + id);
+    for (String query : List.of("", "?snapshot=false", "?after=1", "?cause=true")) {
+      assertThat(firstEvent(second.with("Last-Event-ID", id), path + query))
+          .as(query)
+          .contains("event: columns", "id: " + id);
+    }
+    assertThat(firstEvent(second, path)).noneMatch(line -> line.startsWith("id:"));
+  }
+
+  private static List<String> firstEvent(Caller caller, String path) throws Exception {
+    try (Stream<String> stream = caller.follow(path).body()) {
+      return event(stream.iterator());
     }
   }
 

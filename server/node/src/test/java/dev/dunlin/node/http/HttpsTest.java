@@ -179,6 +179,9 @@ class HttpsTest {
         assertThat(response.headers().firstValue("content-type")).contains("text/event-stream");
         assertThat(response.body()).startsWith("retry: 1000\nevent: failure").contains("57P03");
       }
+      assertThat(source.get("/v1/subscribe/news?after=7").body()).endsWith("\nid: 7\n\n");
+      assertThat(source.with("Last-Event-ID", "9").get("/v1/subscribe/news?after=7").body())
+          .endsWith("\nid: 9\n\n");
       assertThat(stranger.as("reader", "secret").get("/v1/subscribe/news").statusCode())
           .isEqualTo(503);
     } finally {

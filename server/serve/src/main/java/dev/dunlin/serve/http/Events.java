@@ -31,10 +31,15 @@ import tools.jackson.core.JsonGenerator;
  * A subscription as server-sent events. An event is one whole version, with a line for each row. A
  * client drops an event that is cut short, so resuming from the last id leaves no gap and no
  * repeat.
+ *
+ * <p>By the HTML standard, an event with no id sets its client's position to the last id of its own
+ * stream, which at first is none. So the events that can come first, with the columns or
+ * with a failure, state the position too.
  */
 final class Events implements Replies {
   private static final String TYPE = "text/event-stream";
   private static final String LAST_ID = "last-event-id";
+  private static final String AFTER = "after";
   private static final String RETRY = "retry: 1000\n";
 
   /** Only a write shows that a client has gone. */
@@ -49,6 +54,16 @@ final class Events implements Replies {
   private final Sessions sessions;
   private final String relation;
   private Optional<List<Integer>> key = Optional.empty();
+
+  /** The last version that the client has whole. Empty until it has one. */
+  private Optional<String> position;
+
+  /** Whether the stream begins with a progress row, which gives the client its first position. */
+  private boolean beginsAtProgress;
+
+  /** Whether the event with the columns is written but for its end, which waits for that row. */
+  private boolean isInColumns;
+
   private boolean showsCause;
   private boolean hasRows;
   private boolean isInEvent;
@@ -58,18 +73,18 @@ final class Events implements Replies {
     this.exchange = exchange;
     this.sessions = sessions;
     this.relation = relation;
+    position = claimedPosition(exchange);
   }
 
   void stream() throws IOException {
     Map<String, String> parameters = Sessions.parametersForRelation(exchange);
-    Optional<String> lastId = exchange.header(LAST_ID).filter(id -> !id.isEmpty());
-    String start = parameters.remove("snapshot", "false") ? " WITHOUT SNAPSHOT" : "";
+    beginsAtProgress = parameters.remove("snapshot", "false") && position.isEmpty();
     parameters.remove("snapshot", "true");
     showsCause = parameters.remove("cause", "true");
     parameters.remove("cause", "false");
-    Optional<String> after = Optional.ofNullable(parameters.remove("after"));
+    parameters.remove(AFTER);
     String options =
-        lastId.or(() -> after).map(Events::after).orElse(start)
+        position.map(Events::after).orElse(beginsAtProgress ? " WITHOUT SNAPSHOT" : "")
             + (showsCause ? " WITH (cause)" : "");
     try (Session session =
         sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {
@@ -96,16 +111,33 @@ final class Events implements Replies {
       return false;
     }
     exchange.beLast();
-    exchange.respond(HttpResponseStatus.OK, TYPE, RETRY + failure(error));
+    Optional<String> position = claimedPosition(exchange).filter(Events::isVersion);
+    exchange.respond(HttpResponseStatus.OK, TYPE, RETRY + failure(error) + endOfEvent(position));
     return true;
   }
 
+  /** As the client has written it. A reconnection repeats the URL, so the header comes first. */
+  private static Optional<String> claimedPosition(Exchange exchange) {
+    return exchange
+        .header(LAST_ID)
+        .filter(id -> !id.isEmpty())
+        .or(() -> Optional.ofNullable(exchange.parameters().get(AFTER)));
+  }
+
+  private static String endOfEvent(Optional<String> position) {
+    return position.map(id -> "id: " + id + "\n").orElse("") + "\n";
+  }
+
   private static String failure(SqlException error) {
-    return "event: failure\ndata: " + Failures.json(error) + "\n\n";
+    return "event: failure\ndata: " + Failures.json(error) + "\n";
+  }
+
+  private static boolean isVersion(String text) {
+    return text.matches("\\d{1,18}");
   }
 
   private static String after(String version) {
-    if (!version.matches("\\d{1,18}")) {
+    if (!isVersion(version)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER, "Last-Event-ID and after must be versions");
     }
@@ -130,25 +162,50 @@ final class Events implements Replies {
             "key",
             key.map(places -> places.stream().map(own::get).map(Field::name).toList()).orElse(null))
         .writeEndObject()
-        .writeRaw("\n\n");
+        .writeRaw("\n");
+    isInColumns = true;
+  }
+
+  private void endColumns() {
+    if (isInColumns) {
+      out.writeRaw(endOfEvent(position));
+      isInColumns = false;
+    }
   }
 
   @Override
   public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
     boolean isProgress = "progress".equals(rows.column(OP_COLUMN).cell(row));
+    if (isInColumns && beginsAtProgress && isProgress) {
+      position = versionOf(rows, row);
+    }
+    endColumns();
     out.writeRaw("data: ").writeStartObject();
     for (int c = 0; c < (isProgress ? LABEL_COLUMNS : fields.size()); c++) {
       JsonCells.writeField(fields.get(c), rows.column(c).cell(row), zone, json.out);
     }
-    out.writeEndObject().writeRaw(isProgress ? "\nid: " + rows.column(0).cell(row) + "\n\n" : "\n");
+    out.writeEndObject().writeRaw("\n");
+    if (isProgress) {
+      position = versionOf(rows, row);
+      out.writeRaw(endOfEvent(position));
+    }
     hasRows = true;
     isInEvent = !isProgress;
   }
 
+  private static Optional<String> versionOf(Batch rows, int row) {
+    return Optional.of(String.valueOf(rows.column(0).cell(row)));
+  }
+
   @Override
   public void error(SqlException error) {
-    // An event's type may come after its data, which takes the rows away from those who listen.
-    out.writeRaw(isInEvent ? "event: discard\n\n" : "").writeRaw(failure(error));
+    endColumns();
+    if (isInEvent) {
+      // An event's type may come after its data, which takes the rows away from those who listen.
+      // It needs no id after the event with the columns, and with one it could pass for a version.
+      out.writeRaw("event: discard\n\n");
+    }
+    out.writeRaw(failure(error) + endOfEvent(position));
   }
 
   /** A subscription ends only with an error. */
@@ -179,6 +236,7 @@ final class Events implements Replies {
   private void breakSilence() throws IOException {
     if (System.nanoTime() - sentNanos > SILENCE_NANOS_MAX
         && (hasRows || exchange.hasBegun() || mayAwaitLargeWrite())) {
+      endColumns();
       out.writeRaw(": waiting\n");
       send();
     }

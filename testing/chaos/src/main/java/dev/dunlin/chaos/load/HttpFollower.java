@@ -67,11 +67,15 @@ final class HttpFollower extends ListFollower {
       }
       long leave = stage.recorder.now() + random.nextInt(STAY_MICROS_MAX);
       List<String> event = new ArrayList<>();
+      // As in the HTML standard, a stream starts with no id, and each event sets the position.
+      String streamsId = "";
       for (String line = in.readLine();
           line != null && stage.recorder.now() < leave;
           line = in.readLine()) {
         if (line.isEmpty()) {
           deliver(event);
+          streamsId = field(event, "id").stream().findFirst().orElse(streamsId);
+          lastEventId = streamsId;
           event.clear();
         } else {
           event.add(line);
@@ -98,7 +102,6 @@ final class HttpFollower extends ListFollower {
           .filter(row -> !row.get("_op").asString().equals("progress"))
           .forEach(this::received);
     }
-    field(event, "id").forEach(id -> lastEventId = id);
   }
 
   private void failed(String json) {
