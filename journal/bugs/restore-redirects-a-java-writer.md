@@ -22,7 +22,9 @@
 
 **Fix.** Such a client sends back whatever id it was told. It is now told an alias: a 31-bit hash of the cluster, the table's number and its first version. A plain number with no stamp, which only an earlier release can have told it, is taken only for a table from before versions first skipped.
 
-**Chosen against.** Refusing all such writes once a cluster has gone back. A cluster cannot tell that from a cold start, so every upgrade would have shut those clients out. Hashing the columns too would give one table two ids, and the old client orders its writes by id. So a column that was added in a lost history is still unguarded for it: `old_java_client_fills_another_column`.
+**Chosen against.** Refusing all such writes once a cluster has gone back. A cluster cannot tell that from a cold start, so every upgrade would have shut those clients out. Hashing the columns too would give one table two ids, and the old client orders its writes by id. So a column that was added in a lost history stayed unguarded for it, and its values went into a newer column.
+
+**From format 9 on** such a client is refused with `0A000`, at its first `describe` or write, and `TableAliases` is gone. `RestoredClientTest` has the refusal. It was also the only client that could not read a change's cause, so that is now always sent.
 
 **Test.** `RestoredClientTest`, whose write with no stamp was saved without the fix.
 

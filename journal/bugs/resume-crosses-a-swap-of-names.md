@@ -12,7 +12,8 @@ a subscription ends with `42804` before the version at which its name passes to 
 **Wrong guesses.** The reports advised refusing a resume if another relation had the name at its version. That is not enough. A stream that stays open through the swap gets later versions of the old relation, and would resume from one of those.
 Refusing every resume across a rename would be safe, but breaks the promise that renames keep subscribers. My first rule also counted tables that had been dropped long before the client's version, and so refused good resumes.
 
-**What is left.** A Java subscriber reconnects by id. If it does so after a rename, and a new relation takes the old name later still, it goes on rightly with its own relation. A program that then passes its version to `subscribeAfter` under the old name gets the newcomer.
+**A Java subscriber** reconnects by id. If it did so after a rename, and a new relation took the old name later still, it went on with its own relation. A program that then passed its version to `subscribeAfter` under the old name got the newcomer.
+Each request now carries the name that the program gave, so the first rule holds through any number of reconnections: `aJavaSubscriberEndsWhenItsFirstNameIsTakenThoughItHasReconnected`. For a client of format 8, the node still takes the name at the client's version.
 
 **Test.** `SubscriberMigrationsTest`, of whose 29 cases 19 failed before these fixes.
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -85,10 +86,14 @@ public final class DunlinClient implements AutoCloseable {
 
   /** Finds a table or view by its exact name, which is in lower case unless SQL quoted it. */
   public RelationInfo describe(String name) {
+    return describe(new Request.Describe(name));
+  }
+
+  private RelationInfo describe(Request.Describe request) {
     Retries retries = new Retries(nodes, options.deadline());
     while (true) {
       try {
-        return ((Response.Described) retries.attempt(new Request.Describe(name, true))).relation();
+        return ((Response.Described) retries.attempt(request)).relation();
       } catch (SqlException e) {
         if (!retries.pauseAfter(e)) {
           throw e;
@@ -168,7 +173,7 @@ public final class DunlinClient implements AutoCloseable {
     return subscribe(name, true, lastVersion());
   }
 
-  /** Follows a table or view from the changes after a version. */
+  /** Follows a table or view from the changes after a version. A view has its columns of then. */
   public Subscriber subscribeAfter(String name, long version) {
     return subscribe(name, false, version);
   }
@@ -186,12 +191,13 @@ public final class DunlinClient implements AutoCloseable {
   }
 
   private Subscriber subscribe(String name, boolean snapshot, long version) {
-    RelationInfo relation = describe(name);
+    OptionalLong after = snapshot ? OptionalLong.empty() : OptionalLong.of(version);
+    RelationInfo relation = describe(new Request.Describe(name, true, after));
     Subscriber subscriber =
         new Subscriber(
             nodes,
             relation,
-            new Request.Subscribe(relation.id(), snapshot, version, relation.stamp()),
+            new Request.Subscribe(relation, snapshot, version),
             options.deadline());
     subscriber.open();
     return subscriber;

@@ -109,7 +109,6 @@ public final class Subscriber implements AutoCloseable {
       Stream opened = new Stream(connection, connection.newCall(), resumePoint, System.nanoTime());
       stream = opened;
       uncreditedBytes = 0;
-      connection.send(opened.call(), new Request.AskCauses());
       connection.start(
           opened.call(), resumePoint, (response, bytes) -> receive(opened, response, bytes));
     } catch (SqlException e) {
@@ -160,7 +159,7 @@ public final class Subscriber implements AutoCloseable {
       }
       waiting.add(new Waiting(whole(part), partBytes));
       waitingBytes += partBytes;
-      resumePoint = new Request.Subscribe(relation.id(), false, part.version());
+      resumePoint = Request.Subscribe.reconnection(relation, part.version(), false);
       notifyAll();
     }
     if (part.complete()) {
@@ -216,9 +215,7 @@ public final class Subscriber implements AutoCloseable {
         && resumePoint.stamp() != relation.stamp()
         && mayBeOverOtherColumns(error)) {
       refusal = error;
-      resumePoint =
-          new Request.Subscribe(
-              relation.id(), false, resumePoint.version(), relation.stamp(), true);
+      resumePoint = Request.Subscribe.reconnection(relation, resumePoint.version(), true);
       Thread.startVirtualThread(this::open);
       return;
     }

@@ -458,7 +458,7 @@ class ClientFaultsTest {
     first.fail(SqlState.UNAVAILABLE);
     Call second = calls.take();
     assertThat(second.request())
-        .isEqualTo(new Request.Subscribe(ScriptedNode.TABLE.id(), false, 4));
+        .isEqualTo(Request.Subscribe.reconnection(ScriptedNode.TABLE, 4, false));
     assertThat(second.node()).isNotSameAs(first.node());
     second.answer(new Response.Progress(4, 1));
     second.answer(changes(5, false, 3));
@@ -525,8 +525,7 @@ class ClientFaultsTest {
             Collections.nCopies(keys.length, ChangeOp.INSERT),
             ChangeCause.WRITE,
             rows(keys),
-            complete),
-        true);
+            complete));
   }
 
   private static String stateOf(CompletableFuture<Saved> write) {

@@ -2,7 +2,6 @@ package dev.dunlin.client.protocol;
 
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
 import java.io.*;
 import java.io.EOFException;
 import java.io.IOException;
@@ -85,13 +84,7 @@ public final class Frames {
     }
   }
 
-  /** It comes last, and is left out if it is 0, as older clients always do. */
-  static void writeStamp(long stamp, WireWriter out) {
-    if (stamp != 0) {
-      out.writeLong(stamp);
-    }
-  }
-
+  /** A client that is too old to send one must still be told so. */
   static long readStamp(WireReader in) {
     return in.remaining() > 0 ? in.readLong() : 0;
   }

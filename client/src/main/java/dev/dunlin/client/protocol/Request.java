@@ -51,10 +51,15 @@ public sealed interface Request {
   /** Answered as a {@link Drain} is. */
   record Remove(NodeId node, boolean force) implements Request {}
 
-  /** Older clients do not ask for {@link RelationInfo#stamp}, and could not read it. */
-  record Describe(String name, boolean asksStamp) implements Request {
+  /**
+   * Finds a relation by its name.
+   *
+   * @param asksStamp false only for clients that are too old to be served
+   * @param after for a resume, the version at which the relation is to be described
+   */
+  record Describe(String name, boolean asksStamp, OptionalLong after) implements Request {
     public Describe(String name) {
-      this(name, false);
+      this(name, true, OptionalLong.empty());
     }
   }
 
@@ -65,8 +70,8 @@ public sealed interface Request {
    */
   record Write(WriteId id, RelationId table, Bytes rows, long stamp, boolean isWhole)
       implements Request {
-    public Write(WriteId id, RelationId table, Bytes rows) {
-      this(id, table, rows, 0, false);
+    public Write(WriteId id, RelationInfo table, Bytes rows) {
+      this(id, table.id(), rows, table.stamp(), false);
     }
   }
 
@@ -75,17 +80,25 @@ public sealed interface Request {
    *
    * @param isReconnection whether its columns fitted the relation at {@code version}. With no
    *     stamp, a node can judge that after any number of migrations, but must assume that it knows
-   *     every column. With a stamp, the version is written inverted, which older nodes refuse
+   *     every column. With a stamp, the version is written inverted
+   * @param name the name that the program has subscribed to. Clients of format 8 send none
    */
   record Subscribe(
-      RelationId relation, boolean snapshot, long version, long stamp, boolean isReconnection)
+      RelationId relation,
+      boolean snapshot,
+      long version,
+      long stamp,
+      boolean isReconnection,
+      Optional<String> name)
       implements Request {
-    public Subscribe(RelationId relation, boolean snapshot, long version) {
-      this(relation, snapshot, version, 0);
+    public Subscribe(RelationInfo relation, boolean snapshot, long version) {
+      this(relation.id(), snapshot, version, relation.stamp(), false, Optional.of(relation.name()));
     }
 
-    public Subscribe(RelationId relation, boolean snapshot, long version, long stamp) {
-      this(relation, snapshot, version, stamp, !snapshot && stamp == 0);
+    public static Subscribe reconnection(RelationInfo relation, long version, boolean hasStamp) {
+      long stamp = hasStamp ? relation.stamp() : 0;
+      return new Subscribe(
+          relation.id(), false, version, stamp, true, Optional.of(relation.name()));
     }
 
     public boolean isStampedReconnection() {
@@ -93,12 +106,14 @@ public sealed interface Request {
     }
 
     private static Subscribe read(WireReader in) {
-      Subscribe sent =
-          new Subscribe(
-              new RelationId(in.readInt()), in.readBoolean(), in.readLong(), Frames.readStamp(in));
-      return !sent.snapshot && sent.stamp != 0 && sent.version < -1
-          ? new Subscribe(sent.relation, false, ~sent.version, sent.stamp, true)
-          : sent;
+      RelationId relation = RelationId.read(in);
+      boolean snapshot = in.readBoolean();
+      long version = in.readLong();
+      long stamp = Frames.readStamp(in);
+      Optional<String> name = in.remaining() > 0 ? Optional.of(in.readString()) : Optional.empty();
+      return !snapshot && stamp != 0 && version < -1
+          ? new Subscribe(relation, false, ~version, stamp, true, name)
+          : new Subscribe(relation, snapshot, version, stamp, !snapshot && stamp == 0, name);
     }
   }
 
@@ -108,14 +123,10 @@ public sealed interface Request {
    */
   record Backup(Bytes part, boolean isLast) implements Request {}
 
-  /** Lets the subscription with this call number send so many more bytes. */
-  record Credit(int bytes) implements Request {}
-
   /**
-   * Asks that this connection's changes name their cause, which older clients could not read. It is
-   * written as a {@link Credit} below zero, which older nodes ignore.
+   * Lets the subscription with this call number send so many more bytes. One below zero is ignored.
    */
-  record AskCauses() implements Request {}
+  record Credit(int bytes) implements Request {}
 
   /** Ends the subscription with this call number. */
   record Cancel() implements Request {}
@@ -138,15 +149,13 @@ public sealed interface Request {
       case Remove remove ->
           out.writeByte('R').writeInt(remove.node().number()).writeBoolean(remove.force());
       case Describe describe -> {
-        out.writeByte('D').writeString(describe.name());
-        if (describe.asksStamp()) {
-          out.writeBoolean(true);
-        }
+        out.writeByte('D').writeString(describe.name()).writeBoolean(describe.asksStamp());
+        describe.after().ifPresent(out::writeLong);
       }
       case Write write -> {
         write.id().write(out.writeByte(write.isWhole() ? 'A' : 'W'));
         out.writeInt(write.table().number()).writeBytes(write.rows().array());
-        Frames.writeStamp(write.stamp(), out);
+        out.writeLong(write.stamp());
       }
       case Subscribe subscribe -> {
         out.writeByte('S')
@@ -156,12 +165,12 @@ public sealed interface Request {
                 subscribe.isStampedReconnection()
                     ? ~subscribe.version()
                     : Math.max(-1, subscribe.version()));
-        Frames.writeStamp(subscribe.stamp(), out);
+        out.writeLong(subscribe.stamp());
+        subscribe.name().ifPresent(out::writeString);
       }
       case Backup backup ->
           out.writeByte('B').writeBytes(backup.part().array()).writeBoolean(backup.isLast());
       case Credit credit -> out.writeByte('C').writeInt(credit.bytes());
-      case AskCauses _ -> out.writeByte('C').writeInt(-1);
       case Cancel _ -> out.writeByte('X');
     }
     return out.toBytes();
@@ -179,11 +188,12 @@ public sealed interface Request {
           case 'U' -> new LogIn(in.readString(), in.readString());
           case 'T' -> new Status();
           case 'M' -> new Members();
-          case 'P' ->
-              new Ping(in.remaining() > 0 ? OptionalLong.of(in.readLong()) : OptionalLong.empty());
+          case 'P' -> new Ping(readOptionalLong(in));
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());
-          case 'D' -> new Describe(in.readString(), in.remaining() > 0 && in.readBoolean());
+          case 'D' ->
+              new Describe(
+                  in.readString(), in.remaining() > 0 && in.readBoolean(), readOptionalLong(in));
           case 'W', 'A' ->
               new Write(
                   WriteId.read(in),
@@ -192,15 +202,16 @@ public sealed interface Request {
                   Frames.readStamp(in),
                   tag == 'A');
           case 'S' -> Subscribe.read(in);
-          case 'C' -> {
-            int bytes = in.readInt();
-            yield bytes < 0 ? new AskCauses() : new Credit(bytes);
-          }
+          case 'C' -> new Credit(in.readInt());
           case 'B' -> new Backup(new Bytes(in.readBytes()), in.readBoolean());
           case 'X' -> new Cancel();
           default -> throw new MalformedException("unknown kind of request " + tag);
         };
     Frames.expectEnd(in);
     return request;
+  }
+
+  private static OptionalLong readOptionalLong(WireReader in) {
+    return in.remaining() > 0 ? OptionalLong.of(in.readLong()) : OptionalLong.empty();
   }
 }

@@ -50,7 +50,7 @@ public sealed interface Response {
   record Backup(Bytes encoded) implements Response {}
 
   /** Some or all of one version of a subscription, so its rows have one cause. */
-  record Changed(Changes changes, boolean tellsCause) implements Response {}
+  record Changed(Changes changes) implements Response {}
 
   /**
    * A complete version with no rows. It is by far the commonest frame, and takes under ten bytes.
@@ -178,7 +178,7 @@ public sealed interface Response {
         .writeList(
             relation.retention().stream().toList(),
             (kept, to) -> to.writeInt(kept.column()).writeLong(kept.length().toMillis()));
-    Frames.writeStamp(relation.stamp(), out);
+    out.writeLong(relation.stamp());
   }
 
   private static RelationInfo readRelation(WireReader in) {
@@ -194,7 +194,7 @@ public sealed interface Response {
                 new RelationInfo.Retention(from.readInt(), Duration.ofMillis(from.readLong())))
             .stream()
             .findFirst(),
-        Frames.readStamp(in));
+        in.readLong());
   }
 
   private static void writeChanged(Changed changed, WireWriter out) {
@@ -215,7 +215,7 @@ public sealed interface Response {
           });
     }
     BatchCodec.write(changes.rows(), out);
-    if (changed.tellsCause() && !changes.causes().isEmpty()) {
+    if (!changes.causes().isEmpty()) {
       out.writeEnum(changes.causes().getFirst());
     }
   }
@@ -226,9 +226,8 @@ public sealed interface Response {
     boolean complete = in.readBoolean();
     List<ChangeOp> ops = in.readList(Response::readOp);
     Batch rows = BatchCodec.read(in);
-    boolean tellsCause = in.remaining() > 0;
-    ChangeCause cause = tellsCause ? in.readEnum(ChangeCause.class) : ChangeCause.WRITE;
-    return new Changed(new Changes(version, queryVersion, ops, cause, rows, complete), tellsCause);
+    ChangeCause cause = in.remaining() > 0 ? in.readEnum(ChangeCause.class) : ChangeCause.WRITE;
+    return new Changed(new Changes(version, queryVersion, ops, cause, rows, complete));
   }
 
   private static ChangeOp readOp(WireReader in) {

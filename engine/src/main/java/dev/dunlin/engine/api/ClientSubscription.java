@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,14 +39,14 @@ public final class ClientSubscription implements Subscription {
   private final Optional<List<Field>> known;
   private final Supplier<Catalog> catalogs;
   private volatile @Nullable Catalog checked;
-  private volatile List<String> takenNames = List.of();
+  private volatile Optional<String> takenName = Optional.empty();
 
   /**
    * Wraps a subscription to a relation, as that is described now.
    *
    * @param names the full names that the client's name could come to mean, as they are tried
-   * @param keepsDescription whether the client is told nothing of that, and goes on with the name
-   *     and the types that it knew at {@code after}
+   * @param keepsDescription whether the client is told nothing of that, and goes on with the types
+   *     that it knew at {@code after}
    * @param known the columns that such a client has, if it has said which. Their types must fit
    */
   public ClientSubscription(
@@ -76,9 +75,9 @@ public final class ClientSubscription implements Subscription {
           Catalog catalog = catalogs.get().committed();
           boolean isNew = catalog != checked;
           if (isNew) {
-            takenNames = takenNamesIn(catalog);
+            takenName = takenNameIn(catalog);
           }
-          checkNames(catalog, changes.version());
+          takenName.ifPresent(name -> checkHadName(name, catalog, changes.version()));
           if (isNew) {
             checkResume(catalog);
             checkColumns(catalog);
@@ -100,7 +99,9 @@ public final class ClientSubscription implements Subscription {
     }
     if (checked == null
         && (catalog.names().mayHaveMeantAnother(relation, epoch, catalog)
-            || catalog.names().wasAnyTaken(namesThatHide(relation.name()), relation, epoch))) {
+            || catalog
+                .names()
+                .wasAnyTaken(namesThatHide(relation.name()), catalog.lineageOf(relation), epoch))) {
       throw tooOld("the name \"%s\" may have meant another relation");
     }
     // Who is told the columns anew at a resume may hold values of any that the table ever had.
@@ -123,32 +124,23 @@ public final class ClientSubscription implements Subscription {
     }
   }
 
-  private List<String> takenNamesIn(Catalog catalog) {
-    Optional<String> meant =
-        names.stream().filter(name -> catalog.find(name).isPresent()).findFirst();
-    Optional<String> described =
-        keepsDescription
-            ? catalog
-                .names()
-                .formerName(relation, catalog.numbering().firstEpochFrom(after.orElseThrow()))
-            : Optional.empty();
-    return Stream.concat(meant.stream(), described.stream())
-        .filter(name ->
-            catalog.find(name).filter(now -> !now.origin().equals(relation.origin())).isPresent())
-        .toList();
+  /** The engine itself ends the subscription at a view's successor with other columns. */
+  private Optional<String> takenNameIn(Catalog catalog) {
+    return names.stream()
+        .flatMap(name -> catalog.find(name).stream())
+        .findFirst()
+        .filter(now -> !catalog.queryVersions(now).hasOrigin(relation.origin()))
+        .map(Relation::name);
   }
 
   /** A version is safe to give if the relation still had the name in it, or one that hid it. */
-  private void checkNames(Catalog catalog, long version) {
-    for (String name : takenNames) {
-      long epoch = catalog.numbering().firstEpochFrom(version);
-      if (catalog
-          .names()
-          .formerName(relation, epoch)
-          .filter(own -> own.equals(name) || namesThatHide(name).contains(own))
-          .isEmpty()) {
-        throw taken(name, "relation");
-      }
+  private void checkHadName(String name, Catalog catalog, long version) {
+    if (catalog
+        .names()
+        .formerName(relation, catalog.numbering().firstEpochFrom(version))
+        .filter(own -> own.equals(name) || namesThatHide(name).contains(own))
+        .isEmpty()) {
+      throw taken(name, "relation");
     }
   }
 

@@ -12,6 +12,8 @@ import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.LastRows;
 import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.engine.machine.protocol.Question;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import java.util.List;
@@ -230,6 +232,10 @@ final class ViewSubscription implements EpochChanges {
       fail(gap.next(), gap.reason());
       return;
     }
+    if (missesVersionsBeforeNewColumns(gap, givenEpoch.getAsLong(), epochCatalog.catalog())) {
+      fail(gap.next(), Violations.notKept());
+      return;
+    }
     Relation live = liveOrFail(gap, epochCatalog);
     if (live == null) {
       return;
@@ -268,6 +274,18 @@ final class ViewSubscription implements EpochChanges {
     } else {
       fail(gap.next(), halt.error(live.name()));
     }
+  }
+
+  /**
+   * The error for a change of columns says that all earlier versions have been given. After a gap
+   * that holds only if the old columns' last query version was suspended for good.
+   */
+  private boolean missesVersionsBeforeNewColumns(Gap gap, long givenEpoch, Catalog catalog) {
+    QueryVersions versions = catalog.lineageOf(view);
+    OptionalLong switched = versions.endOf(view.origin());
+    return switched.isPresent()
+        && !(gap.reason().state().equals(SqlState.SUSPENDED)
+            && versions.at(switched.getAsLong() - 1).firstVersion() <= givenEpoch);
   }
 
   private void cross(Gap gap, Relation live, List<LastRows> kept, long epochMin) {

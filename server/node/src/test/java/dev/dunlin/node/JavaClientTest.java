@@ -44,6 +44,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.TreeMap;
@@ -363,13 +364,15 @@ class JavaClientTest {
   @Test
   void aNodeRefusesWhatAFaultyClientSends() throws Exception {
     sql("CREATE MATERIALIZED VIEW total AS SELECT sum(balance) AS total FROM accounts");
-    RelationId table = client.describe("accounts").id();
+    RelationInfo table = client.describe("accounts");
     Column one = new LongColumn(new long[] {1});
     Batch good = Batch.inserts(List.of(one, one), 1);
     assertThat(answerTo(Frames.VERSION + 1, write(table, good))).isEqualTo(SqlState.NOT_SUPPORTED);
-    assertThat(answerTo(write(client.describe("total").id(), good)))
+    assertThat(answerTo(write(client.describe("total"), good)))
         .isEqualTo(SqlState.WRONG_OBJECT_TYPE);
-    assertThat(answerTo(write(new RelationId(-5), good))).isEqualTo(SqlState.UNDEFINED_TABLE);
+    RelationInfo absent =
+        new RelationInfo(new RelationId(-5), "t", true, List.of(), Optional.empty());
+    assertThat(answerTo(write(absent, good))).isEqualTo(SqlState.UNDEFINED_TABLE);
     assertThat(answerTo(write(table, Batch.inserts(List.of(one), 1))))
         .isEqualTo(SqlState.DATATYPE_MISMATCH);
     assertThat(
@@ -394,15 +397,17 @@ class JavaClientTest {
     assertThat(answerTo(new Request.Subscribe(table, false, -1).encode(1)))
         .isEqualTo(SqlState.INVALID_PARAMETER);
     byte[] whole = write(table, good);
+    int withoutStamp = whole.length - new WireWriter().writeLong(table.stamp()).size();
     for (int length = 0; length < whole.length; length++) {
-      assertThat(answerTo(Arrays.copyOf(whole, length))).isEqualTo(SqlState.PROTOCOL_VIOLATION);
+      assertThat(answerTo(Arrays.copyOf(whole, length)))
+          .isEqualTo(length == withoutStamp ? SqlState.NOT_SUPPORTED : SqlState.PROTOCOL_VIOLATION);
     }
 
     client.table("accounts").upsert(7, 70).get();
     assertThat(sql("SELECT * FROM total")).containsExactly("70");
   }
 
-  private static byte[] write(RelationId table, Batch rows) {
+  private static byte[] write(RelationInfo table, Batch rows) {
     WireWriter out = new WireWriter();
     BatchCodec.write(rows, out);
     return new Request.Write(new WriteId("test", 1), table, new Bytes(out.toBytes())).encode(1);

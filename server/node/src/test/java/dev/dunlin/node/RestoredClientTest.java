@@ -29,6 +29,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,8 +58,6 @@ class RestoredClientTest {
       TableWriter wider = client.table("older");
       TableWriter payments = client.table("payments");
       RelationId lostId = client.describe("payments").id();
-      RelationId oldClientsOlder = describeAsOldClient(cluster, "older");
-      RelationId oldClientsPayments = describeAsOldClient(cluster, "payments");
 
       cluster.stopAll();
       Files.move(live, directory.resolve("lost"));
@@ -71,22 +70,14 @@ class RestoredClientTest {
       assertThatThrownBy(() -> payments.upsert(1).join()).hasMessageContaining("dropped");
       run(cluster, "ALTER TABLE older ADD COLUMN fee INT");
       assertThatThrownBy(() -> wider.upsert(1, 100).join()).hasMessageContaining("dropped");
-      assertThat(writeAsOldClient(cluster, oldClientsPayments, 10))
-          .isInstanceOf(Response.Failed.class);
-      assertThat(writeAsOldClient(cluster, lostId, 20)).isInstanceOf(Response.Failed.class);
-      assertThat(writeAsOldClient(cluster, oldClientsOlder, 30))
-          .isInstanceOf(Response.Written.class);
-      assertThat(writeAsOldClient(cluster, client.describe("older").id(), 40))
-          .isInstanceOf(Response.Written.class);
-      RelationId refunds = describeAsOldClient(cluster, "refunds");
-      assertThat(writeAsOldClient(cluster, refunds, 0)).isInstanceOf(Response.Written.class);
-      Response.Changed snapshot =
-          (Response.Changed)
-              ask(
-                  cluster,
-                  new Request.Subscribe(refunds, true, client.table("refunds").upsert(0).join()));
-      assertThat(ask(cluster, new Request.Subscribe(refunds, false, snapshot.changes().version())))
-          .isInstanceOf(Response.Progress.class);
+      for (Request withNoStamp :
+          List.of(
+              new Request.Describe("older", false, OptionalLong.empty()),
+              writeWithNoStamp(lostId),
+              writeWithNoStamp(client.describe("older").id()))) {
+        assertThat(((Response.Failed) ask(cluster, withNoStamp)).error())
+            .hasMessageContaining("too old");
+      }
       older.upsert(2).join();
       client.table("older").upsert(2, 5).join();
       client.table("refunds").upsert(3).join();
@@ -99,17 +90,10 @@ class RestoredClientTest {
     }
   }
 
-  private static RelationId describeAsOldClient(TestCluster cluster, String name)
-      throws IOException {
-    return ((Response.Described) ask(cluster, new Request.Describe(name))).relation().id();
-  }
-
-  private static Response writeAsOldClient(TestCluster cluster, RelationId table, long id)
-      throws IOException {
+  private static Request writeWithNoStamp(RelationId table) {
     WireWriter rows = new WireWriter();
-    BatchCodec.write(Batch.inserts(List.of(new LongColumn(new long[] {id})), 1), rows);
-    return ask(
-        cluster, new Request.Write(new WriteId("old" + id, 1), table, new Bytes(rows.toBytes())));
+    BatchCodec.write(Batch.inserts(List.of(new LongColumn(new long[] {10})), 1), rows);
+    return new Request.Write(new WriteId("old", 1), table, new Bytes(rows.toBytes()), 0, false);
   }
 
   private static Response ask(TestCluster cluster, Request request) throws IOException {

@@ -23,6 +23,7 @@ import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -77,14 +78,16 @@ final class Sources {
   }
 
   static Statement.Subscribe subscribe(SubscribeContext node, Binding binding) {
-    Relation relation = binding.relation(node.name());
-    Violations.checkStored(relation);
+    Relation live = binding.relation(node.name());
+    Violations.checkStored(live);
     boolean showsCause = node.label() != null;
     if (showsCause && !Names.of(node.label()).equals("cause")) {
       throw Errors.syntax(
           node.label(),
           "SUBSCRIBE has no option %s, only cause".formatted(Errors.quote(Names.of(node.label()))));
     }
+    Optional<Long> after = after(node, binding);
+    Relation relation = after.map(version -> binding.catalog().asOf(live, version)).orElse(live);
     Expr where = where(node, DroppedColumns.hiddenIn(relation), binding);
     Expr lasting = lastingWhere(node, DroppedColumns.hiddenIn(relation), binding);
     List<String> names =
@@ -100,15 +103,20 @@ final class Sources {
           where,
           names);
     }
+    return new Statement.Subscribe(
+        relation, OptionalLong.of(after.orElse(0L)), false, showsCause, lasting, where, names);
+  }
+
+  /** Empty also while the version is a parameter with no value. */
+  private static Optional<Long> after(SubscribeContext node, Binding binding) {
+    if (node.AFTER() == null) {
+      return Optional.empty();
+    }
     Expr written = new ExpressionBinder(binding, Scope.EMPTY, "AFTER").bind(node.operand());
     if (written instanceof Expr.Literal literal && literal.cell() == null) {
       throw Errors.at(node.operand(), SqlState.INVALID_PARAMETER, "AFTER must not be null");
     }
-    long version =
-        QueryBinder.count(written, node.operand(), "AFTER", SqlState.INVALID_PARAMETER, binding)
-            .orElse(0L);
-    return new Statement.Subscribe(
-        relation, OptionalLong.of(version), false, showsCause, lasting, where, names);
+    return QueryBinder.count(written, node.operand(), "AFTER", SqlState.INVALID_PARAMETER, binding);
   }
 
   static Statement underCursorIfAny(@Nullable DeclareContext node, Statement.Source rows) {

@@ -65,6 +65,28 @@ public interface Catalog {
     return QueryVersions.first(relation, 0);
   }
 
+  /** The view that has taken an origin's place with other columns, if that is remembered. */
+  default Optional<Relation> successorOf(RelationId origin) {
+    return Optional.empty();
+  }
+
+  /** As {@link #queryVersions}, but the relation may have been replaced or dropped. */
+  default QueryVersions lineageOf(Relation relation) {
+    return findByOrigin(relation.origin())
+        .or(() -> successorOf(relation.origin()))
+        .map(this::queryVersions)
+        .orElseGet(() -> QueryVersions.first(relation, 0));
+  }
+
+  /**
+   * What a subscriber of a relation was following at one of the clients' versions. That is the
+   * relation itself, unless it is a view that has since been replaced with other columns. Throws if
+   * the former view is forgotten.
+   */
+  default Relation asOf(Relation live, long version) {
+    return live;
+  }
+
   /** What to tell a subscriber of a relation that {@link #findByOrigin} does not find. */
   default SqlException whyEnded(RelationId origin) {
     return Violations.dropped();

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -20,10 +22,14 @@ import java.util.stream.Stream;
  * @param vacated oldest first
  * @param forgottenThrough the last epoch at which a relation that is not listed lost its name
  * @param columns for the tables whose columns have changed
+ * @param formerViews from level 9 on, those that have vacated a name by a replace
  */
 public record NameHistory(
-    List<Vacated> vacated, long forgottenThrough, Map<RelationId, ColumnHistory> columns) {
-  public static final NameHistory NONE = new NameHistory(List.of(), 0, Map.of());
+    List<Vacated> vacated,
+    long forgottenThrough,
+    Map<RelationId, ColumnHistory> columns,
+    FormerViews formerViews) {
+  public static final NameHistory NONE = new NameHistory(List.of(), 0, Map.of(), FormerViews.NONE);
 
   private static final int DROPPED_MAX = 1024;
 
@@ -40,7 +46,7 @@ public record NameHistory(
     saved
         .formerNames()
         .forEach((origin, names) -> tables.put(origin, ColumnHistory.ofJoined(names, 0, 0)));
-    return new NameHistory(vacated, forgottenThrough, tables);
+    return new NameHistory(vacated, forgottenThrough, tables, formerViews);
   }
 
   /** The name that a relation had at an epoch, if it has been renamed since. */
@@ -56,7 +62,13 @@ public record NameHistory(
    * need not have had the name any more, since a subscription outlasts a rename.
    */
   public boolean mayHaveMeantAnother(Relation relation, long epoch, Catalog catalog) {
-    if (formerName(relation, epoch).isEmpty()) {
+    QueryVersions own = catalog.lineageOf(relation);
+    if (own.endOf(relation.origin()).isPresent() && epoch < forgottenThrough) {
+      return true;
+    }
+    if (vacated.stream()
+        .filter(past -> epoch < past.until() && own.hasOrigin(past.origin()))
+        .allMatch(past -> isByReplace(past, own) && past.name().equals(relation.name()))) {
       return false;
     }
     // The client may have left the schema to its search path.
@@ -68,9 +80,14 @@ public record NameHistory(
                 catalog.relations().stream()
                     .filter(live -> isAlike.test(live.name()))
                     .map(Relation::origin))
-            .filter(other -> !other.equals(relation.origin()))
+            .filter(other -> !own.hasOrigin(other))
             .anyMatch(
                 other -> catalog.findByOrigin(other).isPresent() || epoch < endOf(other, vacated));
+  }
+
+  /** A view that is replaced with other columns hands its name to its own successor. */
+  private static boolean isByReplace(Vacated past, QueryVersions own) {
+    return own.endOf(past.origin()).equals(OptionalLong.of(past.until()));
   }
 
   /** The last epoch after one at which any of some names was given up or committed. */
@@ -83,12 +100,10 @@ public record NameHistory(
   }
 
   /** Whether another relation has had one of some names since an epoch. */
-  public boolean wasAnyTaken(List<String> names, Relation relation, long epoch) {
+  public boolean wasAnyTaken(List<String> names, QueryVersions own, long epoch) {
     return vacated.stream()
         .anyMatch(past ->
-            epoch < past.until()
-                && names.contains(past.name())
-                && !past.origin().equals(relation.origin()));
+            epoch < past.until() && names.contains(past.name()) && !own.hasOrigin(past.origin()));
   }
 
   /** With the committed changes between two catalogs, of which the second governs from an epoch. */
@@ -97,6 +112,7 @@ public record NameHistory(
     Catalog now = wholeNow.committed();
     List<Vacated> names = new ArrayList<>(vacated);
     Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
+    List<Relation> replaced = new ArrayList<>();
     for (Relation old : before.relations()) {
       Relation next = now.findByOrigin(old.origin()).orElse(null);
       if ((next == null || !next.name().equals(old.name())) && canBeFollowed(old)) {
@@ -104,6 +120,11 @@ public record NameHistory(
       }
       if (next == null) {
         tables.remove(old.origin());
+        if (now.level().isAtLeast(Level.V9)
+            && old instanceof Relation.View
+            && now.successorOf(old.origin()).isPresent()) {
+          replaced.add(old);
+        }
       } else if (old instanceof Relation.Table was
           && next instanceof Relation.Table table
           && !(table.fields().equals(was.fields()) && table.defaults().equals(was.defaults()))) {
@@ -121,7 +142,8 @@ public record NameHistory(
             .mapToLong(past -> endOf(past.origin(), names))
             .reduce(forgottenThrough, Math::max);
     names.removeAll(forgotten);
-    return new NameHistory(List.copyOf(names), through, tables);
+    Set<RelationId> gone = forgotten.stream().map(Vacated::origin).collect(Collectors.toSet());
+    return new NameHistory(List.copyOf(names), through, tables, formerViews.with(replaced, gone));
   }
 
   /**
@@ -158,7 +180,7 @@ public record NameHistory(
             .filter(relation -> catalog.migrations().lastOf(relation) > 0)
             .map(relation -> new Vacated(relation.name(), relation.origin(), epoch))
             .toList();
-    return new NameHistory(migrated, epoch, Map.of());
+    return new NameHistory(migrated, epoch, Map.of(), FormerViews.NONE);
   }
 
   /** The epoch at which a relation that is gone lost its last name. */
@@ -170,21 +192,25 @@ public record NameHistory(
         .until();
   }
 
-  public void write(WireWriter out) {
+  public void write(WireWriter out, Level level) {
     out.writeList(
             vacated,
             (past, to) -> past.origin().write(to.writeLong(past.until()).writeString(past.name())))
         .writeLong(forgottenThrough)
         .writeMap(new TreeMap<>(columns), RelationId::write, ColumnHistory::write);
+    if (level.isAtLeast(Level.V9)) {
+      formerViews.write(out);
+    }
   }
 
-  public static NameHistory read(WireReader in) {
+  public static NameHistory read(WireReader in, Level level) {
     return new NameHistory(
         in.readList(from -> {
           long until = from.readLong();
           return new Vacated(from.readString(), RelationId.read(from), until);
         }),
         in.readLong(),
-        in.readMap(RelationId::read, ColumnHistory::read));
+        in.readMap(RelationId::read, ColumnHistory::read),
+        level.isAtLeast(Level.V9) ? FormerViews.read(in) : FormerViews.NONE);
   }
 }

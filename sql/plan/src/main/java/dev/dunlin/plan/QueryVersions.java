@@ -99,6 +99,10 @@ public record QueryVersions(List<Entry> entries) {
     return entries.get(place);
   }
 
+  public boolean hasOrigin(RelationId origin) {
+    return entries.stream().anyMatch(entry -> entry.origin().equals(origin));
+  }
+
   /** Whether a query version took over from another at this position. */
   public boolean switchesAt(long version) {
     Entry entry = at(version);

@@ -130,7 +130,15 @@ public final class CatalogVersion implements Catalog {
         .orElseGet(Violations::dropped);
   }
 
-  /** The view that has taken an origin's place with other columns, if that is remembered. */
+  @Override
+  public Relation asOf(Relation live, long version) {
+    RelationId origin = lineageOf(live).at(numbering.firstEpochFrom(version)).origin();
+    return origin.equals(live.origin())
+        ? live
+        : names().formerViews().find(origin, live.name()).orElseThrow(Violations::notKept);
+  }
+
+  @Override
   public Optional<Relation> successorOf(RelationId origin) {
     return byId.values().stream()
         .filter(entry -> entry.versions().endOf(origin).isPresent())
@@ -285,7 +293,7 @@ public final class CatalogVersion implements Catalog {
       migrations().write(out);
     }
     if (level.isAtLeast(Level.V8)) {
-      names().write(out);
+      names().write(out, level);
     }
     out.writeList(
         relations(),
@@ -311,7 +319,7 @@ public final class CatalogVersion implements Catalog {
       catalog = catalog.with(catalog.tableDates.with(Migrations.read(in)));
     }
     if (level.isAtLeast(Level.V8)) {
-      catalog = catalog.with(catalog.tableDates.with(NameHistory.read(in)));
+      catalog = catalog.with(catalog.tableDates.with(NameHistory.read(in, level)));
     }
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);

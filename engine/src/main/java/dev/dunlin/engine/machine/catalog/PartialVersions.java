@@ -224,7 +224,10 @@ public final class PartialVersions {
       long end = kept.get(1).firstEpoch();
       oldest.origins().forEach(origin -> known.put(origin, end));
     }
-    known.keySet().removeIf(catalog::isDropped);
+    known
+        .keySet()
+        .removeIf(
+            origin -> catalog.isDropped(origin) && !catalog.names().formerViews().has(origin));
     return new PartialVersions(
         List.copyOf(kept), Map.copyOf(known), Set.copyOf(nowOverStages), read);
   }

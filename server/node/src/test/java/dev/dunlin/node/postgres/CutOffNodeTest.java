@@ -5,13 +5,14 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
@@ -96,7 +97,10 @@ class CutOffNodeTest {
             }
           });
 
-      RelationId table = CLUSTER.nodes().database(0).catalog().find("t").orElseThrow().origin();
+      RelationInfo table;
+      try (DunlinClient client = DunlinClient.connect(CLUSTER.nodes().addresses())) {
+        table = client.describe("t");
+      }
       Bytes wider =
           BatchCodec.encode(
               new BatchBuilder(List.of(Type.INTEGER, Type.INTEGER), 1).add(1, 1L, 2L).build());

@@ -8,6 +8,8 @@ import static dev.dunlin.node.postgres.WireClient.packet;
 import static dev.dunlin.testkit.Mutations.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.RelationInfo;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
@@ -24,7 +26,6 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.expr.BinaryFormat;
 import dev.dunlin.expr.TextFormat;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.testkit.Mutations;
 import java.io.BufferedInputStream;
@@ -248,7 +249,8 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
 
   @Test
   void javaClientFrames() throws Exception {
-    Relation table = table("fuzzed");
+    RelationInfo table = table("fuzzed");
+    RelationInfo totals = table("totals");
     byte[] rows = validRow(table);
     play(
         1,
@@ -260,14 +262,11 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
             Bytes batch = new Bytes(Mutations.bytes(rows, random));
             List<Request> requests =
                 List.of(
-                    new Request.Write(
-                        new WriteId("fuzz", random.nextInt(1 << 20)), table.id(), batch),
+                    new Request.Write(new WriteId("fuzz", random.nextInt(1 << 20)), table, batch),
                     new Request.Describe("totals"),
                     new Request.Status(),
                     new Request.Subscribe(
-                        table("totals").id(),
-                        random.nextBoolean(),
-                        random.nextInt(-1, 2) * random.nextLong()),
+                        totals, random.nextBoolean(), random.nextInt(-1, 2) * random.nextLong()),
                     new Request.Credit(random.nextInt()),
                     new Request.Cancel());
             byte[] frame =
@@ -309,10 +308,8 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
               new Request.Describe("kinds"),
               new Request.Describe("absent"),
               new Request.Write(
-                  new WriteId("valid", 1),
-                  table("fuzzed").id(),
-                  new Bytes(validRow(table("fuzzed")))),
-              new Request.Subscribe(table("kinds").id(), true, 0));
+                  new WriteId("valid", 1), table("fuzzed"), new Bytes(validRow(table("fuzzed")))),
+              new Request.Subscribe(table("kinds"), true, 0));
       for (int call = 0; call < requests.size(); call++) {
         Frames.write(requests.get(call).encode(call), socket.getOutputStream());
       }
@@ -335,7 +332,7 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
         });
   }
 
-  private static byte[] validRow(Relation table) {
+  private static byte[] validRow(RelationInfo table) {
     Object[] cells =
         IntStream.range(0, VALUES.size())
             .mapToObj(c -> TextFormat.parse(table.types().get(c), VALUES.get(c)))
@@ -386,7 +383,9 @@ SELECT array_to_string(array_remove(string_to_array(name, '_'), 'mode'), '+'), g
     return bytes;
   }
 
-  private static Relation table(String name) {
-    return CLUSTER.catalog().find(name).orElseThrow();
+  private static RelationInfo table(String name) {
+    try (DunlinClient client = DunlinClient.connect(CLUSTER.nodes().addresses())) {
+      return client.describe(name);
+    }
   }
 }

@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
@@ -151,6 +152,107 @@ class SubscriberMigrationsTest {
           .isEqualTo(onResume);
     }
     assertThat(outcome(() -> reconnecting, written)).isEqualTo(onReconnect);
+  }
+
+  /** The view has had the values 7 and 8 before these requests, and has 9 after them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          v | REPLACE v AS SELECT id, n, n AS m FROM u                                     | 7 8 42804
+          v | REPLACE v AS SELECT n::text AS label FROM u                                  | 7 8 42804
+          v | REPLACE v AS SELECT id, n % 8 AS n FROM u & REPLACE v AS SELECT id FROM u      | 7 8 0 42804
+          v | REPLACE v AS SELECT id FROM u & REPLACE v AS SELECT id, n FROM u             | 7 8 42804
+          v | BEGIN & REPLACE v AS SELECT id FROM u & CREATE TABLE aside (id INT) & COMMIT | 7 8 42804
+          v | ALTER TABLE u ALTER n TYPE BIGINT                                            | 7 8 42804
+          w | REPLACE v AS SELECT id FROM u & ALTER TABLE v RENAME TO w                    | 7 8 42804
+          w | ALTER TABLE v RENAME TO w & REPLACE w AS SELECT id FROM u                    | 7 8 42804
+          """)
+  void aResumeGetsTheVersionsBeforeOtherColumns(String laterName, String requests, String expected)
+      throws Exception {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM u");
+    long version = sql("", "v").next().version();
+    CuttingProxy link = closedLater(new CuttingProxy(CLUSTER.port(2)));
+    Stream reconnecting = cutOff(link, "v");
+    run(db, "INSERT INTO u VALUES (1, 7)");
+    assertThat(SqlCluster.rows(db, "SELECT n FROM v")).containsExactly("7");
+    run(db, "INSERT INTO u VALUES (2, 8)");
+    for (String request : requests.split("&", -1)) {
+      run(db, request.replace("REPLACE", "CREATE OR REPLACE MATERIALIZED VIEW"));
+    }
+    run(db, "INSERT INTO u VALUES (3, 9)");
+    link.setCut(false);
+
+    OptionalLong after = OptionalLong.of(version);
+    DunlinClient direct = closedLater(DunlinClient.connect(CLUSTER.nodes().addresses()));
+    String resume = laterName + " WHERE id > 0 AFTER " + version;
+    Map<String, Callable<Stream>> ways =
+        Map.of(
+            "text", () -> sql("", resume),
+            "binary", () -> sql("&prepareThreshold=-1", resume),
+            "parameter", () -> sql("", laterName + " AFTER ?", version),
+            "HTTP", () -> http(laterName, after),
+            "Java", () -> java(direct, laterName, after),
+            "reconnection", () -> reconnecting);
+    for (Map.Entry<String, Callable<Stream>> way : ways.entrySet()) {
+      assertThat(valuesToTheEnd(way.getValue()))
+          .as(way.getKey())
+          .containsExactly(expected.split(" "));
+    }
+  }
+
+  @Test
+  void aResumeThatCannotGetTheVersionsBeforeOtherColumnsIsToldSo() throws Exception {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT id, n FROM u");
+    run(db, "CREATE MATERIALIZED VIEW unwatched AS SELECT id, n FROM u");
+    long version = sql("", "v").next().version();
+    run(db, "INSERT INTO u VALUES (1, 7)");
+    run(db, "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM u");
+    run(db, "CREATE OR REPLACE MATERIALIZED VIEW unwatched AS SELECT id FROM u");
+    assertThat(valuesToTheEnd(() -> sql("", "unwatched AFTER " + version)))
+        .containsExactly("72000");
+    // This driver has the statement described before it sends the version.
+    assertThat(valuesToTheEnd(() -> sql("&prepareThreshold=-1", "v AFTER ?", version)))
+        .containsExactly("72000");
+    run(db, "DROP TABLE t; ALTER TABLE v RENAME TO t");
+    opened.add(() -> run(db, "DROP MATERIALIZED VIEW t"));
+    assertThat(valuesToTheEnd(() -> sql("", "t AFTER " + version))).containsExactly("72000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'id, n FROM u', v, 7 42804",
+    "'id, sum(n) FROM u WHERE 70 / n > 0 GROUP BY id', 'v, u', 7 42804",
+    "'id, sum(n) FROM u WHERE 70 / n > 0 GROUP BY id', v, 72000"
+  })
+  void aUserGetsThoseVersionsUnlessTheyMayShowHiddenRows(
+      String query, String granted, String expected) throws Exception {
+    run(db, "CREATE MATERIALIZED VIEW v AS SELECT " + query);
+    run(db, "CREATE USER ann; GRANT SELECT ON %s TO ann".formatted(granted));
+    opened.add(() -> run(db, "DROP TABLE u CASCADE; DROP USER ann"));
+    long version = sql("&user=ann", "v").next().version();
+    run(db, "INSERT INTO u VALUES (1, 7)");
+    run(db, "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM u");
+    assertThat(valuesToTheEnd(() -> sql("&user=ann", "v AFTER " + version)))
+        .containsExactly(expected.split(" "));
+  }
+
+  /** Its program would otherwise pass a later version to subscribeAfter, under the old name. */
+  @Test
+  void aJavaSubscriberEndsWhenItsFirstNameIsTakenThoughItHasReconnected() throws Exception {
+    CuttingProxy link = closedLater(new CuttingProxy(CLUSTER.port(2)));
+    Stream stream = cutOff(link, "t");
+    run(db, "ALTER TABLE t RENAME TO aside");
+    for (int id = 1; id <= 2; id++) {
+      link.setCut(false);
+      assertThat(outcomeAfter("INSERT INTO aside VALUES (%d, 7)".formatted(id), stream))
+          .isEqualTo("7");
+      link.setCut(true);
+    }
+    link.setCut(false);
+    run(db, "CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+    assertThat(outcomeAfter("INSERT INTO aside VALUES (3, 8)", stream)).isEqualTo("42804");
   }
 
   @ParameterizedTest
@@ -300,6 +402,21 @@ class SubscriberMigrationsTest {
     }
   }
 
+  /** Each value of a stream, and then the code of the error that ends it. */
+  private static List<String> valuesToTheEnd(Callable<Stream> opening) throws Exception {
+    List<String> values = new ArrayList<>();
+    try {
+      for (Stream stream = opening.call(); ; ) {
+        Optional.ofNullable(stream.next().value()).ifPresent(values::add);
+      }
+    } catch (SQLException error) {
+      values.add(error.getSQLState());
+    } catch (SqlException error) {
+      values.add(error.state());
+    }
+    return values;
+  }
+
   private Stream cutOff(CuttingProxy link, String name) throws Exception {
     ClientOptions options = ClientOptions.DEFAULT.withLearnsMembers(false);
     DunlinClient client = closedLater(DunlinClient.connect(List.of(link.address()), options));
@@ -309,11 +426,14 @@ class SubscriberMigrationsTest {
     return stream;
   }
 
-  private Stream sql(String parameters, String what) throws SQLException {
+  private Stream sql(String parameters, String what, long... values) throws SQLException {
     Connection connection = CLUSTER.connect(1, parameters);
     opened.add(() -> connection.abort(Runnable::run));
     connection.setAutoCommit(false);
     PreparedStatement statement = connection.prepareStatement("SUBSCRIBE " + what);
+    for (int place = 0; place < values.length; place++) {
+      statement.setLong(place + 1, values[place]);
+    }
     statement.setFetchSize(1);
     ResultSet rows = statement.executeQuery();
     return () -> {

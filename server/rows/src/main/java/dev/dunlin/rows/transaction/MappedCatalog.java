@@ -61,4 +61,9 @@ public class MappedCatalog implements Catalog {
   public QueryVersions queryVersions(Relation relation) {
     return whole.queryVersions(relation);
   }
+
+  @Override
+  public Relation asOf(Relation live, long version) {
+    return whole.asOf(live, version);
+  }
 }

@@ -296,7 +296,6 @@ public final class DirectSession {
         case Request.Write write -> write(call, write);
         case Request.Subscribe subscribe -> subscribe(call, subscribe);
         case Request.Credit credit -> post(call, () -> feeds.credit(call, credit.bytes()));
-        case Request.AskCauses _ -> post(call, feeds::tellCauses);
         case Request.Cancel _ -> post(call, () -> feeds.cancel(call));
       }
     } catch (SqlException e) {
@@ -351,6 +350,7 @@ public final class DirectSession {
 
   private void subscribe(long call, Request.Subscribe request)
       throws IOException, InterruptedException {
+    request.name().ifPresent(DirectSession::checkName);
     post(call, () -> feeds.announce(call));
     postConfirmed(
         call, catalog -> feeds.start(call, () -> findToFollow(request, catalog.get()), request));
@@ -391,7 +391,7 @@ public final class DirectSession {
               request.table(),
               request.stamp(),
               new WeakReference<>(catalog),
-              find(request.table(), request.stamp(), catalog));
+              described(stored(request.table(), catalog), request.stamp(), catalog));
       lastTarget = target;
     }
     return target.found();
@@ -505,26 +505,29 @@ public final class DirectSession {
   }
 
   private Response describe(Request.Describe request, Catalog catalog) {
+    if (!request.asksStamp()) {
+      throw clientTooOld();
+    }
     String name = request.name();
-    Relation relation =
+    Relation live =
         catalog
             .committed()
             .find(name)
             .orElseThrow(() ->
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
-    Violations.checkStored(relation);
-    if (!principal.permissions().sees(relation)) {
-      principal.check(Privilege.SELECT, relation);
+    Violations.checkStored(live);
+    if (!principal.permissions().sees(live)) {
+      principal.check(Privilege.SELECT, live);
     }
+    Relation relation =
+        request.after().isPresent() ? catalog.asOf(live, request.after().getAsLong()) : live;
     Relation shown = DroppedColumns.hiddenIn(relation);
     TableOptions options =
         shown instanceof Relation.Table table ? table.options() : TableOptions.NONE;
     return new Response.Described(
         new RelationInfo(
-            relation instanceof Relation.Table && !request.asksStamp()
-                ? TableAliases.of(relation, database.status().roster().cluster(), catalog)
-                : relation.origin(),
+            relation.origin(),
             relation.name(),
             relation instanceof Relation.Table,
             shown.fields(),
@@ -535,34 +538,44 @@ public final class DirectSession {
                 .map(kept ->
                     new RelationInfo.Retention(
                         kept.column(), Duration.of(kept.lagMicros(), ChronoUnit.MICROS))),
-            request.asksStamp() ? RelationStamps.of(relation, catalog) : 0));
+            RelationStamps.of(relation, catalog)));
   }
 
   /** A relation, with its columns as they were when the client described it. */
   record Described(Relation relation, List<Field> columns) {}
 
-  private Relation stored(RelationId id, Catalog catalog) {
-    Relation relation =
-        TableAliases.isAlias(id)
-            ? TableAliases.find(id, database.status().roster().cluster(), catalog)
-                .orElseThrow(DirectSession::outdated)
-            : catalog.findByOrigin(id).orElseThrow(() -> catalog.whyEnded(id));
+  private static Relation stored(RelationId id, Catalog catalog) {
+    Relation relation = catalog.findByOrigin(id).orElseThrow(() -> catalog.whyEnded(id));
     Violations.checkStored(relation);
     return relation;
   }
 
-  private Described find(RelationId id, long stamp, Catalog catalog) {
-    Relation relation = stored(id, catalog);
-    // An earlier release told this client the plain number.
-    if (stamp == 0
-        && !TableAliases.isAlias(id)
-        && relation instanceof Relation.Table
-        && RelationStamps.mayReuseNumber(relation, catalog)) {
-      throw outdated();
+  /** A resume may be owed versions of a view that has since been replaced with other columns. */
+  private static Relation followed(Request.Subscribe request, Catalog catalog) {
+    RelationId id = request.relation();
+    if (request.snapshot() || catalog.findByOrigin(id).isPresent()) {
+      return stored(id, catalog);
+    }
+    return catalog
+        .successorOf(id)
+        .map(live -> catalog.asOf(live, request.version()))
+        .filter(former -> former.origin().equals(id))
+        .orElseThrow(() -> catalog.whyEnded(id));
+  }
+
+  private static Described described(Relation relation, long stamp, Catalog catalog) {
+    if (stamp == 0) {
+      throw clientTooOld();
     }
     return new Described(
         relation,
         RelationStamps.columnsOf(relation, stamp, catalog).orElseThrow(DirectSession::outdated));
+  }
+
+  /** With no stamp, its rows could reach another table or column after a restore. */
+  private static SqlException clientTooOld() {
+    return new SqlException(SqlState.NOT_SUPPORTED, "this Java client is too old for the cluster")
+        .withDetail("Build the program with this release's dunlin-client.");
   }
 
   private static SqlException outdated() {
@@ -572,11 +585,11 @@ public final class DirectSession {
   }
 
   private Described findToFollow(Request.Subscribe request, Catalog catalog) {
+    Relation relation = followed(request, catalog);
     if (request.isReconnection() && request.stamp() == 0) {
-      Relation relation = stored(request.relation(), catalog);
       return new Described(relation, relation.fields());
     }
-    Described found = find(request.relation(), request.stamp(), catalog);
+    Described found = described(relation, request.stamp(), catalog);
     int added = RelationStamps.addedSince(found.relation(), request.stamp(), catalog);
     List<Field> known = found.columns().subList(0, found.columns().size() - added);
     if (!Migrations.fitsSubscribersOf(known, found.relation().fields())) {

@@ -9,6 +9,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.ClientSubscription;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.serve.login.FailedRows;
@@ -39,7 +40,6 @@ final class Feeds {
   private final Outbox outbox;
   private final Map<Long, Feed> feeds = new HashMap<>();
   private final Set<Long> announced = new HashSet<>();
-  private boolean tellsCause;
 
   Feeds(Database database, Principal principal, Outbox outbox) {
     this.database = database;
@@ -83,7 +83,13 @@ final class Feeds {
             call,
             new ClientSubscription(
                 relation,
-                List.of(relation.name()),
+                List.of(
+                    request
+                        .name()
+                        .orElseGet(() ->
+                            request.isReconnection()
+                                ? nameAt(request.version(), relation)
+                                : relation.name())),
                 failedRows.applyTo(subscription, database, request.snapshot()),
                 after,
                 request.isReconnection(),
@@ -95,8 +101,13 @@ final class Feeds {
     feed.advance();
   }
 
-  void tellCauses() {
-    tellsCause = true;
+  /** The best guess at the name that a program has used, if its client does not send that. */
+  private String nameAt(long version, Relation relation) {
+    Catalog catalog = database.catalog();
+    return catalog
+        .names()
+        .formerName(relation, catalog.numbering().firstEpochFrom(version))
+        .orElse(relation.name());
   }
 
   void credit(long call, int bytes) {
@@ -180,7 +191,7 @@ final class Feeds {
       Response frame =
           to == 0 && changes.complete()
               ? new Response.Progress(changes.version(), changes.queryVersion())
-              : new Response.Changed(changes.slice(from, to), tellsCause);
+              : new Response.Changed(changes.slice(from, to));
       creditBytes -= outbox.send(call, frame);
       busy = false;
       advance();

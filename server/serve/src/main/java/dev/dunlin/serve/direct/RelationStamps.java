@@ -4,7 +4,6 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
@@ -25,23 +24,12 @@ final class RelationStamps {
     return all(relation, catalog.migrations().shapesOf(relation).getLast(), catalog).getLast();
   }
 
-  static long firstVersion(Relation relation, Catalog catalog) {
+  private static long firstVersion(Relation relation, Catalog catalog) {
     return catalog.numbering().versionOf(oldest(relation, catalog).firstVersion());
-  }
-
-  /**
-   * Whether it is from after versions first skipped, so that a lost table may have had its number.
-   */
-  static boolean mayReuseNumber(Relation relation, Catalog catalog) {
-    return firstVersion(relation, catalog) != oldest(relation, catalog).firstVersion();
   }
 
   /** The columns that the client with this stamp knows. Empty if it means another relation. */
   static Optional<List<Field>> columnsOf(Relation relation, long stamp, Catalog catalog) {
-    if (stamp == 0) {
-      // A client that asks for no stamp cannot say which of the dropped columns it knows.
-      return Optional.of(relation.fields()).filter(_ -> !DroppedColumns.areIn(relation));
-    }
     if (!oldest(relation, catalog).id().equals(relation.origin())) {
       return Optional.of(relation.fields())
           .filter(_ -> catalog.numbering().epochOf(stamp).isPresent());
@@ -91,7 +79,7 @@ final class RelationStamps {
   }
 
   private static QueryVersions.Entry oldest(Relation relation, Catalog catalog) {
-    return catalog.queryVersions(relation).entries().stream()
+    return catalog.lineageOf(relation).entries().stream()
         .filter(entry -> entry.origin().equals(relation.origin()))
         .findFirst()
         .orElseThrow();

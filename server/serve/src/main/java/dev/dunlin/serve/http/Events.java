@@ -33,8 +33,8 @@ import tools.jackson.core.JsonGenerator;
  * repeat.
  *
  * <p>By the HTML standard, an event with no id sets its client's position to the last id of its own
- * stream, which at first is none. So the events that can come first, with the columns or
- * with a failure, state the position too.
+ * stream, which at first is none. So the events that can come first, with the columns or with a
+ * failure, state the position too.
  */
 final class Events implements Replies {
   private static final String TYPE = "text/event-stream";

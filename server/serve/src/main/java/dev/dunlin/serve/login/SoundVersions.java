@@ -9,6 +9,7 @@ import dev.dunlin.core.Changes;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Database;
@@ -147,7 +148,8 @@ public final class SoundVersions implements Subscription {
 
   private long readSoundVersion(long versionMin) {
     while (true) {
-      Relation view = database.catalog().findByOrigin(origin).orElseThrow(Violations::dropped);
+      Catalog catalog = database.catalog();
+      Relation view = catalog.findByOrigin(origin).orElseThrow(() -> whyUnread(catalog));
       Expr failed = ErrorExprs.isError(ErrorExprs.any(Ops.identity(view.types())));
       Query one = new Query(new Rel.Filter(view.scan(), failed), view.fields(), List.of(), 0, 1);
       try {
@@ -161,6 +163,16 @@ public final class SoundVersions implements Subscription {
         }
       }
     }
+  }
+
+  private SqlException whyUnread(Catalog catalog) {
+    return catalog.successorOf(origin).isEmpty()
+        ? Violations.dropped()
+        : new SqlException(
+                SqlState.VERSION_TOO_OLD,
+                "the view has other columns now, and its earlier versions may have rows in error")
+            .withDetail(
+                "Only a user who may read its tables gets those. Subscribe again, and start from a snapshot.");
   }
 
   private static void refuseErrors(Batch rows) {

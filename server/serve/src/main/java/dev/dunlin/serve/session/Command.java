@@ -158,7 +158,11 @@ public sealed interface Command {
                   throw FailedRepeat.of(error, session, parsed, statement);
                 }
               })
-          .as(Portal.Kind.of(statement));
+          .as(Portal.Kind.of(statement))
+          .withFormerColumns(
+              statement instanceof Statement.Subscribe subscribe
+                  && subscribe.after().isPresent()
+                  && first.context().find(subscribe.relation().id()).isEmpty());
     }
 
     private Bound bindNow(Session session, List<Expr.Literal> values) {

@@ -65,6 +65,9 @@ public final class Portal {
   /** Whether the client has yet to be told of its columns, so that they may still change. */
   private boolean isUntold;
 
+  /** Whether it resumes a view that has since been replaced, and so has the columns of then. */
+  private boolean hasFormerColumns;
+
   /** Whether a FETCH has taken some of its rows, and has not ended. */
   private boolean isInFetch;
 
@@ -83,6 +86,15 @@ public final class Portal {
   Portal as(Kind newKind) {
     kind = newKind;
     return this;
+  }
+
+  Portal withFormerColumns(boolean has) {
+    hasFormerColumns = has;
+    return this;
+  }
+
+  boolean hasFormerColumns() {
+    return hasFormerColumns;
   }
 
   public Optional<List<Field>> fields() {

@@ -109,6 +109,14 @@ public record Prepared(
 
   /** A client decodes rows by the description that it was given once. */
   public void checkStillDescribes(Portal portal) {
+    if (portal.hasFormerColumns() && !describes(fields.get(), portal.fields())) {
+      // To prepare it again would not help, since it is described before its version is known.
+      throw new SqlException(
+              SqlState.VERSION_TOO_OLD,
+              "the view had other columns at that version than this statement was described with")
+          .withDetail(
+              "To get the versions up to the replace, write the version after AFTER in place of the parameter.");
+    }
     checkSameTypes(fields.get(), portal.fields());
   }
 
@@ -118,15 +126,19 @@ public record Prepared(
   }
 
   static void checkSameTypes(Optional<List<Field>> described, Optional<List<Field>> given) {
+    if (!describes(described, given)) {
+      throw new SqlException(SqlState.NOT_SUPPORTED, Backend.RESULT_TYPE_CHANGED);
+    }
+  }
+
+  private static boolean describes(Optional<List<Field>> described, Optional<List<Field>> given) {
     if (described.equals(given)) {
-      return;
+      return true;
     }
     List<Field> was = described.orElse(List.of());
     List<Field> now = given.orElse(List.of());
-    if (was.size() != now.size()
-        || !IntStream.range(0, was.size()).allMatch(c -> describes(was.get(c), now.get(c)))) {
-      throw new SqlException(SqlState.NOT_SUPPORTED, Backend.RESULT_TYPE_CHANGED);
-    }
+    return was.size() == now.size()
+        && IntStream.range(0, was.size()).allMatch(c -> describes(was.get(c), now.get(c)));
   }
 
   /** Runs it for the statement EXECUTE. */

@@ -140,6 +140,11 @@ final class SessionContext implements BindContext, Catalog {
     return fetched().queryVersions(relation);
   }
 
+  @Override
+  public Relation asOf(Relation live, long version) {
+    return fetched().asOf(live, version);
+  }
+
   /**
    * Throws if a name of the statement means something else than when it was bound.
    *

@@ -42,7 +42,12 @@ public final class FailingConditions {
    * partner in a join.
    */
   public static boolean maySpreadIn(Relation.View view, Catalog catalog) {
-    return areIn(view.scan(), catalog) && combinesRows(view.query(), catalog, new HashSet<>());
+    if (catalog.find(view.id()).isEmpty()
+        && Rels.relations(view.query()).stream().anyMatch(id -> catalog.find(id).isEmpty())) {
+      // It has been replaced, and the plan of one of its inputs is gone.
+      return true;
+    }
+    return areIn(view.query(), catalog) && combinesRows(view.query(), catalog, new HashSet<>());
   }
 
   private static boolean combinesRows(Rel plan, Catalog catalog, Set<RelationId> seen) {

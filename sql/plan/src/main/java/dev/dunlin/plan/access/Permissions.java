@@ -226,7 +226,12 @@ public final class Permissions {
     Deque<RelationId> waiting = new ArrayDeque<>(seen);
     while (!waiting.isEmpty()) {
       RelationId id = waiting.remove();
-      Relation relation = catalog.find(id).or(() -> catalog.findByOrigin(id)).orElse(null);
+      Relation relation =
+          catalog
+              .find(id)
+              .or(() -> catalog.findByOrigin(id))
+              .or(() -> catalog.successorOf(id))
+              .orElse(null);
       if (relation instanceof Relation.View view) {
         Rels.relations(view.query()).stream().filter(seen::add).forEach(waiting::add);
         from = Math.max(from, catalog.queryVersions(view).live().firstVersion());
