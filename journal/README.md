@@ -244,6 +244,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [scale-of-earlier-engines](scale-of-earlier-engines.md) | Runs of 4 to 1,000 nodes that kept all state in memory | Its figures, by [eight-hundred-nodes](eight-hundred-nodes.md) |
 | [eight-hundred-nodes](eight-hundred-nodes.md) | The full load on 800 nodes: false alarms, starved machines, and a start of 1,000 | |
 | [last-runs-on-real-machines](last-runs-on-real-machines.md) | Checked runs on 30 and 800 nodes, with a hot root, joins, drains and kills | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of an epoch on 800 nodes, its tail, and the limit | |
 | [a-long-run-in-real-time](a-long-run-in-real-time.md) | 92 minutes with real windows, expiry and faults, whose answers are unchecked | |
 | [collectors-and-longer-epochs](collectors-and-longer-epochs.md) | Options of the JVM, longer epochs, and two changes that are not merged | |
 | [cost-of-the-fixes-for-format-8](cost-of-the-fixes-for-format-8.md) | The main job before and after those fixes | |

@@ -7,3 +7,103 @@ A revision takes 711 ms at the median on 800 nodes, and a node uses 0.15 cores. 
 **Why one machine cannot tell.** 100 nodes already fill 32 cores, so a run there measures the wait for a core. The noise of separate machines is the subject.
 
 **Smallest cluster.** [Forty machines did not hold the load](eight-hundred-nodes.md#the-true-load-on-40-machines), so it takes 80 of 8 cores, and five for the generators.
+
+## The run
+
+One run of `6c01ac61`, which behaves as format 8's release and adds a flight-recorder event for each step. It had 800 nodes of one core, 266 shards, TLS, and 3,000 views of seed 70110.
+The machines were virtual, with a tunnelled network, and their hosts were busier than in [the last runs](last-runs-on-real-machines.md).
+
+```sh
+machine.sh generate steady --rate 1500000 --writers 800 --batch 50ms --history 0 --ramp 120s --warm-up 15s --for 120s --seed 70111 --expect-faults
+```
+
+**The load was not sustained.** The answers were right, with 2.8 million rows compared.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| revision to result, over the 120 s | 3,402 | 44,864 |
+| acknowledgment | 2,106 | 39,840 |
+| the last subscriber, in one generator's best 10 s | 730 | 1,182 |
+| the limit, counted | 40 | 65 |
+
+15% of the inputs were refused at least once, nearly all in the last 40 s.
+
+**The limit.** A revision needs nine messages in a row: to its node, to the other replicas and back, to its key, through three exchanges, to the subscriber's node, and to the subscriber.
+The quickest round trip between machines was 2.65 ms, so those take 12 ms. A sync takes 0.5 ms. A shard's 280 rows of one batch take 2 ms at the floor of 6.4 µs an event. The client's own batch adds 25 ms on average, and 50 at most.
+That leaves out the cost of sending to 266 shards directly, which the grid trades for more hops. Under load the median round trip was 8.3 ms, which would add 25 ms.
+
+## The phases
+
+These are 153 epochs in 100 s at the full rate, which include the start of the overload. They were 610 ms apart on average, where the least is 186.
+Times are milliseconds since the first owner began to close the epoch, as medians over the epochs, for the 266 owners. The table follows the longest chain of routes. Seven other exchanges and five other feeds run beside it.
+
+| phase | half | 90% | last | tail | last, in the slowest 1% of epochs | last, in the best quarter |
+|---|---|---|---|---|---|---|
+| guests have agreed, writes are sent | 26 | 54 | 152 | 86 | 1,161 | 77 |
+| writes have arrived | 189 | 217 | 289 | 38 | 1,982 | 136 |
+| the close is synced on three nodes | 220 | 252 | 399 | 102 | 2,173 | 200 |
+| the barrier has arrived | 415 | 460 | 490 | 27 | 2,420 | 246 |
+| outcomes have arrived, writes are acknowledged | 495 | 548 | 574 | 29 | 2,674 | 252 |
+| the first exchange is sent | 221 | 266 | 527 | 210 | 2,639 | 206 |
+| it has arrived | 571 | 631 | 709 | 30 | 2,911 | 263 |
+| the second is sent | 594 | 637 | 756 | 75 | 3,054 | 290 |
+| it has arrived | 848 | 887 | 952 | 56 | 3,743 | 369 |
+| the third is sent | 863 | 902 | 1,137 | 165 | 4,147 | 394 |
+| it has arrived | 1,169 | 1,198 | 1,364 | 35 | 5,953 | 453 |
+| the views' changes are sent | 1,171 | 1,276 | 1,459 | 92 | 5,956 | 468 |
+| they have reached the subscribers' hosts | 1,477 | 1,522 | 1,564 | 25 | 7,052 | 503 |
+
+The tail is the median of each epoch's own gap from 90% to the last, so it is not the difference of the columns.
+
+An owner's own part of each phase, from having its input to sending, shows how little of that is work:
+
+| own part, ms | half | 90% | last |
+|---|---|---|---|
+| asking its guests | 6 | 22 | 103 |
+| logging on three nodes | 21 | 45 | 150 |
+| tables, and the first exchange's rows | 0 | 1 | 122 |
+| the second exchange's rows | 3 | 9 | 88 |
+| the third's | 10 | 22 | 179 |
+| the views' changes | 1 | 7 | 87 |
+| **all six** | **41** | **106** | **729** |
+
+From the last sender to half of the receivers, a round took 17 to 27 ms, and 55 for the second exchange. To the last receiver it took 75 to 175.
+
+## What the machines did
+
+| share of the time | an owner | a guest |
+|---|---|---|
+| computing: worker, helpers, mergers and the gateway's threads | 9% | 3% |
+| sending and protocols: event loop, packer and clients' sockets | 12% | 3% |
+| compiling | 4% | 2% |
+| in a sync, at 0.5 ms each and 12 ms at p99 | 2.6% | 2.7% |
+| stopped by the collector, for 14 ms at a time and 97 at p99 | 0.7% | 0.1% |
+| all threads, in cores | 0.29 | 0.11 |
+| its event loop was ready, and waited for a core | 6.2% | 2.3% |
+
+The median machine was 65% idle. Its host took 6% of its time, and 21% at the 90th percentile. So up to the 90% mark the owners **mostly waited, for the last sender or relay of the round before**.
+Of the 1,477 ms until half had the last changes, the typical owner's own parts were 41, and five rounds of travel about 145. The other 1,290 were waits for the last ones.
+
+The threads' shares are from 68 machines. On twelve, the first comparison of clocks lost a packet, so their offsets were measured two minutes later, and their stolen time counts from their start. The offsets are good to about 3 ms.
+
+## Why the last ones were last
+
+| machine of the last sender | share of the tails' time | taken by its host |
+|---|---|---|
+| the worst | 59% | 63% |
+| the next three | 16% | 23 to 39% |
+| the next six | 13% | 6 to 44% |
+| 56 others | 12% | |
+
+**They had slower machines, and not more work.** The host took 10% of the mean machine, and 46% if each machine counts by its tails. The last sender was collecting garbage for a tenth of the tails' time. No node failed.
+The worst machine's four owners were last on every route alike, so no hot key was the cause.
+
+The rule that lets starved nodes stand aside marked two other machines, and readmitted them after two minutes. It marked the worst one only after the load had ended, though its pauses were the longest step of 93 versions. Each change of owners stopped writes for 0.3 to 6 s, on the one node whose log we read.
+
+## What follows
+
+- **It is the tail, so repeat the slow ones' work.** One machine in 80 took the cluster from a p50 of 0.7 s to refusing payments, with two thirds of the cores idle. That is the case for [runners and the wide log](what-the-redesigns-agree-on.md).
+- **Avoiding slow machines would not do.** Even in the best quarter of epochs the last changes took 503 ms, and the worst machine had only 23% of those tails. 66 of the 80 were last at some time.
+- **Racing alone may not reach 500 ms.** Argued from the typical parts above: 41 ms of work, 145 of travel, up to 186 in the open epoch, 50 in the client's batch, and four more messages of 4 ms make 440, with no tail at all.
+  So the length of an epoch and the five rounds in a row come next. The second exchange's 55 ms of travel is the largest single part.
+- **A slow spare must cost the others nothing.** The worst machine could not keep up at all, so a runner there will fall behind for good, and must not be waited for or buffered for.

@@ -15,6 +15,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Any
@@ -39,16 +40,17 @@ def compare_clock(address: str) -> dict[str, float]:
     """The quickest of many round trips gives the offset, to within half of that trip."""
     host, port = address.split(":")
     trips = []
-    with socket.socket(type=socket.SOCK_DGRAM) as client:
-        client.connect((host, int(port)))
-        client.settimeout(10)
-        for _ in range(50):
+    for _ in range(50):
+        # A socket for each trip, so that a late answer cannot pass for the next one's.
+        with socket.socket(type=socket.SOCK_DGRAM) as client, suppress(TimeoutError):
+            client.connect((host, int(port)))
+            client.settimeout(0.2)
             sent = time.time()
             client.send(b"?")
             theirs = float(client.recv(64))
             trip = time.time() - sent
             trips.append((trip, theirs - sent - trip / 2))
-            time.sleep(0.01)
+        time.sleep(0.01)
     trips.sort()
     return {"least_trip": trips[0][0], "median_trip": trips[len(trips) // 2][0], "offset": trips[0][1]}
 
