@@ -1,14 +1,19 @@
-# A `POST` rounds nanoseconds
+# An upsert rounded its key, and so replaced another row
 
-**Found by** a model, as a lead that had no script. It is still open.
+**Found by** a model, as a lead that had no script. A later review (a model) found the other ways in.
 
-**How it showed.** Two lines whose keys were 100 ns apart gave `"saved": 2`, a warning, and one row. That warning named line 0 for any line of JSON.
+**How it showed.** Two posted lines whose keys were 100 ns apart gave `"saved": 2`, a warning, and one row. So did the CSV keys 1.001 and 1.002 in a `NUMERIC(5, 2)`, and two times of one day in a `DATE`.
+A source with `timestamps = 'nanos'` merged two keys with no sign at all.
 
-**Cause.** No type holds nanoseconds, so they are rounded, as in PostgreSQL and in `5074c773`. A later row then replaces one with its key.
+**Cause.** Each way in had its own rule for rounding, and only the Java client's session asked whether the column was in the key.
 
-**Fix.** Only the warning's line is fixed. A refusal [was tried](source-drops-offsets-and-digits-of-times.md), and undone: it broke programs that send Java's `Instant.now()`. To refuse them only in keys would break the same programs wherever a time is part of the key.
-Two such rows cannot be told from a correction either, once the first is stored. A fix needs a type with nanoseconds.
+**Fix.** One rule: a write that replaces rows by their keys refuses a key whose cell is not the value that was sent (`ExactValues.checkKey`, and `JavaValues.toKeyCell` for Java's values). Going through the types found more cases: a date before a `TIME`, spaces past a `VARCHAR`, and a `timestamp_column` that is too coarse. Floats and intervals cannot be keys.
+Avro and Connect cut nanoseconds before any column is known, so they now mark the text that they have cut (`StandIns.ofNanos`). To hand on all nine digits instead would have made every such value a bad record, where the manual promises to cut them.
 
-**Test.** `post_rounds_nanoseconds`, which is expected to fail. `JsonLinesTest` has the warning's line.
+A refusal of nanoseconds in all columns [was tried](source-drops-offsets-and-digits-of-times.md) earlier, and undone: it broke programs that send Java's `Instant.now()`. Now only those break that have such a time in a key, and they could lose rows.
 
-**Cost.** None.
+A `COPY` into a table with no revision column still rounds, since two keys that become one are a duplicate there, as in PostgreSQL. So does `INSERT`, whose casts are PostgreSQL's.
+
+**Test.** `OutsideValuesTest.noUpsertRoundsAKey`, `RecordValuesTest`, `AvroTest`, `CellsTest` and `TimePrecisionTest`.
+
+**Cost.** A producer that relied on the rounding of a key must round it itself.

@@ -1,5 +1,7 @@
 package dev.dunlin.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.client.protocol.CellCheck;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ByteaCells;
@@ -14,7 +16,9 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.*;
 import java.time.LocalTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -85,6 +89,23 @@ public final class JavaValues {
               .formatted(field.name(), field.type().sqlName(), value.getClass().getName()));
     }
     CellCheck.checkCell(field, cell);
+    return cell;
+  }
+
+  /** The same for a key, which is never rounded: two keys could become one. */
+  static Object toKeyCell(Field field, Object value) {
+    Object cell = toCell(field, value);
+    Object stored = fromCell(field.type(), cell);
+    boolean isExact =
+        switch (value) {
+          case BigDecimal number -> number.compareTo((BigDecimal) requireNonNull(stored)) == 0;
+          case LocalDate _, LocalTime _ -> value.equals(stored);
+          case Temporal time -> time.getLong(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO == 0;
+          default -> true;
+        };
+    if (!isExact) {
+      throw SqlException.roundedKey(field.type()).withContext("column " + field.name());
+    }
     return cell;
   }
 

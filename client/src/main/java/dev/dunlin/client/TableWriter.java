@@ -185,7 +185,12 @@ public final class TableWriter {
     if (value == null && !field.nullable()) {
       throw Producer.notNullViolation(table, field);
     }
-    return value == null ? null : JavaValues.toCell(field, value);
+    if (value == null) {
+      return null;
+    }
+    return table.key().orElse(List.of()).contains(place)
+        ? JavaValues.toKeyCell(field, value)
+        : JavaValues.toCell(field, value);
   }
 
   private void checkCount(int given, int wanted, String what) {

@@ -86,6 +86,19 @@ class CellsTest {
   }
 
   @Test
+  void aKeyIsNeverRounded() {
+    checkKey(Type.numeric(5, 2), new BigDecimal("1.500"), new BigDecimal("1.501"));
+    checkKey(Type.TIME, LocalTime.MAX, LocalTime.NOON.withNano(1));
+    checkKey(Type.TIMESTAMPTZ, Instant.EPOCH.plusNanos(1000), Instant.EPOCH.plusNanos(999));
+  }
+
+  private static void checkKey(Type type, Object exact, Object inexact) {
+    assertThat(JavaValues.toKeyCell(field(type), exact))
+        .isEqualTo(JavaValues.toCell(field(type), exact));
+    assertRefused("22023", () -> JavaValues.toKeyCell(field(type), inexact));
+  }
+
+  @Test
   void columnsThatBreakTheirTypeAreRefused() {
     byte[] nullMark = {Marks.NULL};
     assertRefused("22003", Type.BOOLEAN, new LongColumn(new long[] {2}));

@@ -37,6 +37,14 @@ public final class SqlException extends RuntimeException {
     return new SqlException(SqlState.NOT_SUPPORTED, feature + " is not supported");
   }
 
+  /** For an upsert or a delete whose key does not fit its column exactly. */
+  public static SqlException roundedKey(Type type) {
+    return new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the value would be rounded to fit a key column of the type " + type.sqlName())
+        .withDetail("Two keys could become one. Round it before you send it, or use a wider type.");
+  }
+
   /**
    * What to tell a client about a failure that changed no state. Anything unforeseen is XX000, and
    * is logged.

@@ -99,6 +99,21 @@ class AvroTest {
   }
 
   @Test
+  void nanosecondsAreCutOffButForThoseOfAKey(Rig rig) throws Exception {
+    String columns = "(id TIMESTAMP PRIMARY KEY, doc JSONB)";
+    Feed feed = Feed.create(rig, "avro_nanos", 1, columns, ", format = 'avro'" + topics.options());
+    String time = "{'type':'long','logicalType':'timestamp-nanos'}";
+    String fields =
+        "{'name':'id','type':%1$s},{'name':'doc','type':{'type':'array','items':%1$s}}"
+            .formatted(time);
+    send(feed, null, fields, "{'id':1000,'doc':[1]}");
+    send(feed, null, fields, "{'id':1001,'doc':[]}");
+    rig.sql(feed.awaitStallAt(1, "would be rounded"));
+    assertThat(feed.rows())
+        .containsExactly("1970-01-01 00:00:00.000001|[\"1970-01-01T00:00:00Z\"]");
+  }
+
+  @Test
   void aValueThatCannotBeConvertedHarmsOnlyItsOwnColumn(Rig rig) throws Exception {
     Feed feed =
         Feed.create(

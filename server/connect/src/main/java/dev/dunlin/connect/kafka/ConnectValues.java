@@ -15,6 +15,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.rows.json.FieldNames;
 import dev.dunlin.rows.json.JsonRow;
+import dev.dunlin.rows.json.StandIns;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Base64;
@@ -68,7 +69,7 @@ final class ConnectValues {
     TimeUnits units = new TimeUnits(source);
     return (column, token, given) ->
         token == JsonToken.VALUE_NUMBER_INT && column.equals(time.column())
-            ? TextFormat.format(Type.TIMESTAMPTZ, units.timestampMicros(column, whole(given)))
+            ? time(Type.TIMESTAMPTZ, whole(given), units.timestampUnit(column, whole(given)))
             : inUtc.text(column, token, given);
   }
 
@@ -81,7 +82,7 @@ final class ConnectValues {
         return duration.matches() ? span(whole(duration.group(1)), "millis") : null;
       }
       return token == JsonToken.VALUE_NUMBER_INT && isTimestamp(column)
-          ? TextFormat.format(Type.TIMESTAMP, units.timestampMicros(column, whole(given)))
+          ? timestamp(given, units.timestampUnit(column, whole(given)))
           : null;
     };
   }
@@ -265,12 +266,20 @@ final class ConnectValues {
   }
 
   private static String timestamp(String count, String unit) {
-    return TextFormat.format(Type.TIMESTAMP, micros(whole(count), unit));
+    return time(Type.TIMESTAMP, whole(count), unit);
+  }
+
+  private static String time(Type type, long count, String unit) {
+    return marked(TextFormat.format(type, micros(count, unit)), count, unit);
   }
 
   private static String span(long count, String unit) {
     long micros = unit.equals("micros") ? count : micros(count, unit);
-    return TextFormat.format(Type.INTERVAL, new Interval(0, 0, micros));
+    return marked(TextFormat.format(Type.INTERVAL, new Interval(0, 0, micros)), count, unit);
+  }
+
+  private static String marked(String text, long count, String unit) {
+    return unit.equals("nanos") ? StandIns.ofNanos(text, count) : text;
   }
 
   private static long whole(String given) {

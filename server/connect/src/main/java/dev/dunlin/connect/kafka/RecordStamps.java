@@ -47,6 +47,11 @@ final class RecordStamps {
     return neverFall || next - own < stepMicros ? Math.max(own, next) : own;
   }
 
+  /** Whether the column has too few decimals for the record's timestamp. */
+  boolean cuts(ConsumerRecord<byte[], byte[]> record) {
+    return record.timestamp() % (stepMicros / MILLISECOND) != 0;
+  }
+
   void pass(ConsumerRecord<byte[], byte[]> record) {
     setNext(record.partition(), of(record));
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.connect.kafka;
 
+import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -217,12 +218,25 @@ final class RowMaker {
   }
 
   @Nullable Object cell(JsonRow given, int column, JsonRow.Spelling spelling) {
-    return given.cell(column, spelling, review);
+    Object cell = given.cell(column, spelling, review);
+    checkNoKeyIsCut(column, given.wasCut());
+    return cell;
+  }
+
+  private void checkNoKeyIsCut(int column, boolean isCut) {
+    if (isCut && table.primaryKey().contains(column)) {
+      Field field = table.fields().get(column);
+      throw SqlException.roundedKey(field.type()).withContext("column " + field.name());
+    }
   }
 
   /** Nobody is there to correct a record, so a time with an offset is converted. */
   private Object exactCell(int column, String text, Object cell) {
     Type type = table.fields().get(column).type().element();
+    boolean isKey = table.primaryKey().contains(column);
+    if (isKey) {
+      ExactValues.checkKey(type, text, cell);
+    }
     if (checksOnlyDeclaredScales
         ? ExactValues.isPastDeclaredScale(type, text, cell)
         : !rounds && ExactValues.isRounded(type, text, cell)) {
@@ -241,7 +255,7 @@ final class RowMaker {
     LocalEventTime time = column == eventColumn ? eventTime : null;
     Long converted = time == null ? instant.getAsLong() : time.ofInstant(instant.getAsLong());
     // A converted key would miss the row that any other writer has stored from the same text.
-    if (!converted.equals(cell) && table.primaryKey().contains(column)) {
+    if (isKey && !converted.equals(cell)) {
       throw ExactValues.offsetDropped(time == null ? "UTC" : time.zone().name());
     }
     return converted;
@@ -249,6 +263,7 @@ final class RowMaker {
 
   private long stamp(ConsumerRecord<byte[], byte[]> record, int column) {
     long utc = stamps.of(record);
+    checkNoKeyIsCut(column, stamps.cuts(record));
     return column == eventColumn && eventTime != null ? eventTime.ofUtcReading(utc) : utc;
   }
 

@@ -68,7 +68,7 @@ final class TimeUnits {
     }
   }
 
-  long timestampMicros(Field column, long count) {
+  String timestampUnit(Field column, long count) {
     String entry = byColumn.containsKey(column.name()) ? column.name() : ALL;
     String unit = byColumn.get(entry);
     if (unit == null) {
@@ -76,7 +76,7 @@ final class TimeUnits {
     }
     long micros = ConnectValues.micros(count, unit);
     if (unchecked.contains(entry)) {
-      return micros;
+      return unit;
     }
     boolean fitsAnother =
         (unit.equals("millis") || unit.equals("seconds"))
@@ -86,7 +86,7 @@ final class TimeUnits {
       throw unknown(column);
     }
     checkUnit(column, count, unit);
-    return micros;
+    return unit;
   }
 
   /** {@code precision} is that of the database's column, or -1 if it has none. */

@@ -141,17 +141,26 @@ final class LogicalValues {
   }
 
   private static String instant(long count, TimeUnit unit) {
-    String text = local(count, unit);
-    return text.endsWith(" BC") ? text.replace(" BC", "Z BC") : text + "Z";
+    String text = withoutZone(count, unit);
+    return marked(text.endsWith(" BC") ? text.replace(" BC", "Z BC") : text + "Z", count, unit);
   }
 
   private static String local(long count, TimeUnit unit) {
+    return marked(withoutZone(count, unit), count, unit);
+  }
+
+  private static String withoutZone(long count, TimeUnit unit) {
     String text = TextFormat.format(Type.TIMESTAMP, Timestamps.checked(micros(count, unit)));
     return text.replace(' ', 'T').replace("TBC", " BC");
   }
 
   private static String span(long count, TimeUnit unit) {
-    return TextFormat.format(Type.INTERVAL, new Interval(0, 0, micros(count, unit)));
+    return marked(
+        TextFormat.format(Type.INTERVAL, new Interval(0, 0, micros(count, unit))), count, unit);
+  }
+
+  private static String marked(String text, long count, TimeUnit unit) {
+    return unit == TimeUnit.NANOSECONDS ? StandIns.ofNanos(text, count) : text;
   }
 
   private static long micros(long count, TimeUnit unit) {

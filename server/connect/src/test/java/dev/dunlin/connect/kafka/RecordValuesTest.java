@@ -20,6 +20,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a source makes of a value, alone and in both forms of an array. */
 class RecordValuesTest {
@@ -134,6 +136,39 @@ class RecordValuesTest {
         .isEqualTo("2027-01-15 08:00:00");
   }
 
+  @Test
+  void noOptionLetsAKeyBeRounded() {
+    assertThat(readKey(ROUNDING, Type.numeric(5, 2), "1.500")).isEqualTo("1.50");
+    assertThat(readKey(ROUNDING, Type.numeric(5, 2), "1.005")).isEqualTo("22023");
+    assertThat(readKey(ROUNDING, Type.DATE, "\"2027-01-01 10:00\"")).isEqualTo("22023");
+    assertThat(readKey(Map.of(Option.TIMESTAMP_COLUMN, "v"), SECONDS, "null")).isEqualTo("22023");
+  }
+
+  @Test
+  void nanosecondsAreCutOffButForThoseOfAKey() {
+    Map<Option, String> nanos = Map.of(Option.TIMESTAMPS, "nanos");
+    String time = "2027-01-15 08:00:00.000001";
+    assertThat(read(nanos, Type.TIMESTAMP, "1800000000000001999")).isEqualTo(time);
+    assertThat(read(nanos, Type.arrayOf(Type.TIMESTAMP), "[1800000000000001999]")).contains(time);
+    assertThat(readKey(nanos, Type.TIMESTAMP, "1800000000000001000")).isEqualTo(time);
+    assertThat(readKey(nanos, Type.TIMESTAMP, "1800000000000001999")).isEqualTo("22023");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NanoTimestamp", "NanoTime", "NanoDuration"})
+  void soItIsWithConnectsSchemas(String name) {
+    String event =
+        "{'schema':{'fields':[{'field':'v','name':'io.debezium.time.%s'}]},'payload':{'op':'c','after':{'v':%d}}}"
+            .replace('\'', '"');
+    Decoder decoder = decoder(Map.of(Option.FORMAT, "debezium"), Type.TEXT, List.of(0));
+    assertThat(decode(decoder, Type.TEXT, event.formatted(name, 1000))).endsWith(":00.000001");
+    assertThat(decode(decoder, Type.TEXT, event.formatted(name, 1001))).isEqualTo("22023");
+  }
+
+  private static String readKey(Map<Option, String> options, Type type, String json) {
+    return read(decoder(options, type, List.of(0)), type, json);
+  }
+
   private static void assertRejected(Type type, String text, String state) {
     assertThat(inEachForm(EXACT, type, text)).as(text).containsOnly(state);
   }
@@ -156,12 +191,16 @@ class RecordValuesTest {
   }
 
   private static Decoder decoder(Map<Option, String> options, Type type) {
+    return decoder(options, type, List.of());
+  }
+
+  private static Decoder decoder(Map<Option, String> options, Type type, List<Integer> key) {
     Relation.Table table =
         new Relation.Table(
             new RelationId(1),
             "t",
             List.of(new Field("v", type, true)),
-            List.of(),
+            key,
             List.of(new Expr.Literal(type, null)));
     Decoder decoder =
         new Decoder(new Connector(1, Connector.Kind.SOURCE, "s", "t", options), table);
@@ -171,7 +210,11 @@ class RecordValuesTest {
 
   /** The cell's text, or the state of its error. */
   private static String read(Decoder decoder, Type type, String json) {
-    byte[] value = ("{\"v\": " + json + "}").getBytes(UTF_8);
+    return decode(decoder, type, "{\"v\": " + json + "}");
+  }
+
+  private static String decode(Decoder decoder, Type type, String json) {
+    byte[] value = json.getBytes(UTF_8);
     ConsumerRecord<byte[], byte[]> record =
         new ConsumerRecord<>(
             "t",

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.node.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.SQLWarning;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** How values come in by COPY and HTTP, and how they leave as JSON. */
 class OutsideValuesTest {
@@ -116,6 +122,58 @@ class OutsideValuesTest {
     assertThat(copy("shops", ", HEADER", odd)).contains("space", "rounded", "offset");
     assertThat(post("shops", "", odd))
         .contains("\"saved\":1", "warnings", "space", "rounded", "offset");
+  }
+
+  /** The first text of each pair is exact, and the second would be rounded to the same key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NUMERIC(5, 2)  | 1.000                    | 1.002
+          NUMERIC(30, 2) | 1e0                      | 1.002
+          VARCHAR(2)     | ab                       | 'ab '
+          DATE[]         | {2027-01-01}             | {2027-01-01T11:00}
+          DATE           | 2027-01-01 00:00         | 2027-01-01 11:00
+          TIME           | 10:00                    | 2027-01-02 10:00
+          TIME           | 10:00Z                   | 10:00+02
+          TIMESTAMP      | 2027-01-01 10:00         | 2027-01-01 10:00:00.0000002
+          TIMESTAMP      | 2027-01-01 10:00         | 2027-01-01 10:00+02
+          TIMESTAMPTZ(0) | 2027-01-01 10:00:00.000Z | 2027-01-01 10:00:00.2Z
+          """)
+  void noUpsertRoundsAKey(String type, String exact, String other) throws Exception {
+    node.sql("DROP TABLE IF EXISTS keyed");
+    node.sql("CREATE TABLE keyed (k %s PRIMARY KEY, n INT) WITH (revision = 'n')".formatted(type));
+    assertThat(post("keyed", "", "k,n\n%s,1\n%s,2\n".formatted(exact, other)))
+        .contains("\"saved\":1", "22023");
+    String lines = "{\"k\": \"%1$s\", \"n\": 3}\n{\"k\": \"%1$s\", \"_op\": \"delete\"}";
+    assertThat(node.post("/v1/tables/keyed/rows", "application/jsonl", lines.formatted(other)).body())
+        .contains("\"saved\":0", "22023");
+    assertThatThrownBy(() -> copy("keyed", "", other + ",4\n"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22023"));
+    assertThat(node.sql("SELECT n FROM keyed")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aBinaryCopyRoundsAKeyOnlyWhereItReplacesNoRow() throws Exception {
+    node.sql("CREATE TABLE rounding (k NUMERIC(5, 2) PRIMARY KEY, n INT)");
+    node.sql("CREATE TABLE revised (k NUMERIC(5, 2) PRIMARY KEY, n INT) WITH (revision = 'n')");
+    copyBinary("1.001", "rounding");
+    assertThatThrownBy(() -> copyBinary("1.002", "rounding")).hasMessageContaining("duplicate key");
+    copyBinary("1.000", "revised");
+    assertThatThrownBy(() -> copyBinary("1.002", "revised")).hasMessageContaining("rounded");
+  }
+
+  private static void copyBinary(String key, String table) throws Exception {
+    try (Connection db = cluster.connect(0)) {
+      CopyManager copy = db.unwrap(PGConnection.class).getCopyAPI();
+      ByteArrayOutputStream data = new ByteArrayOutputStream();
+      copy.copyOut("COPY (SELECT %s, 1) TO STDOUT (FORMAT binary)".formatted(key), data);
+      copy.copyIn(
+          "COPY %s FROM STDIN (FORMAT binary)".formatted(table),
+          new ByteArrayInputStream(data.toByteArray()));
+    }
   }
 
   @Test

@@ -102,6 +102,8 @@ class TimePrecisionTest {
       client.table("j").upsert(FINE.withNano(0), FINE).get();
       assertThatThrownBy(() -> client.table("j").upsert(FINE, FINE).get())
           .hasMessageContaining("key column");
+      assertThatThrownBy(() -> client.table("j").upsert(FINE.withNano(1), FINE).get())
+          .hasMessageContaining("key column");
       HttpRequest post =
           HttpRequest.newBuilder(
                   URI.create("http://127.0.0.1:%d/v1/tables/j/rows".formatted(CLUSTER.port(0))))

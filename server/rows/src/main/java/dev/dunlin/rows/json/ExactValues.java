@@ -8,6 +8,7 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.expr.value.Decimals;
+import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Zones;
@@ -20,6 +21,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * SQL reads a quoted text into a NUMERIC by rounding it, and into a TIMESTAMP by dropping its
@@ -34,6 +36,35 @@ public final class ExactValues {
       Pattern.compile(":\\d++\\.\\d{6}0*+[1-9]|\\.\\d{6}0*+[1-9]\\d*+\\s*+[sS]");
 
   private ExactValues() {}
+
+  /**
+   * Throws if a key's cell is not the value that {@code text} says. Another
+   * text could then give the same cell, and its upsert would replace this one's row.
+   */
+  public static void checkKey(Type type, String text, Object cell) {
+    boolean differs =
+        switch (type.kind()) {
+          case VARCHAR -> !text.equals(cell);
+          case TIME -> DateTimeParser.beginsWithDate(text);
+          default -> false;
+        };
+    if (differs || isRounded(type, text, cell)) {
+      throw SqlException.roundedKey(type);
+    }
+  }
+
+  /** The same for a cell that may be an array. */
+  public static void checkWholeKey(Type type, String text, Object cell) {
+    var _ =
+        reviewed(
+            type,
+            text,
+            cell,
+            (written, value) -> {
+              checkKey(type.element(), written, value);
+              return value;
+            });
+  }
 
   /** The text itself, or an array's elements that are not NULL. */
   public static List<String> valuesIn(Type type, String text) {

@@ -64,6 +64,7 @@ public final class JsonRow {
   private final Map<String, String> metadata = new HashMap<>();
   private final @Nullable JsonToken[] tokens;
   private final String[] texts;
+  private boolean wasCut;
 
   public JsonRow(List<Field> fields) {
     this.fields = fields;
@@ -209,9 +210,21 @@ public final class JsonRow {
   /** A column's value as SQL would have it in quotes: null if it has none. */
   public @Nullable String text(int column, Spelling spelling) {
     JsonToken token = tokens[column];
+    wasCut = false;
     return token == null
         ? null
-        : text(fields.get(column), JsonNulls.WHOLE, token, texts[column], spelling);
+        : text(fields.get(column), JsonNulls.WHOLE, token, withoutCuts(texts[column]), spelling);
+  }
+
+  /** Whether the value that was asked for last has {@linkplain StandIns#ofNanos lost digits}. */
+  public boolean wasCut() {
+    return wasCut;
+  }
+
+  private String withoutCuts(String text) {
+    String bare = StandIns.withoutCuts(text);
+    wasCut |= bare.length() < text.length();
+    return bare;
   }
 
   /** An array's element is read as a column of its type would be. */
@@ -235,7 +248,7 @@ public final class JsonRow {
     }
     String spelled = spelling.text(field, token, given);
     if (spelled != null) {
-      return spelled;
+      return withoutCuts(spelled);
     }
     if (token.isStructStart()) {
       JsonArrays.checkHoldsDocuments(type);

@@ -17,10 +17,24 @@ public final class StandIns {
   /** It makes its record bad only if a column takes it. */
   public static final String TIME_OUT_OF_RANGE = "\0a time out of range " + END;
 
+  /** It follows a time whose nanoseconds were cut off, which no key may take. */
+  private static final String CUT = "\0nanoseconds " + END;
+
+  private static final String ESCAPED_CUT = CUT.replace("\0", "\\u0000");
   private static final String QUOTED_JSON_NULL = JsonRow.quoted(JSON_NULL);
   private static final String QUOTED_TIME_OUT_OF_RANGE = JsonRow.quoted(TIME_OUT_OF_RANGE);
 
   private StandIns() {}
+
+  /** Marks the text of a time that was counted in nanoseconds, if it lacks some of those. */
+  public static String ofNanos(String text, long nanos) {
+    return nanos % 1000 == 0 ? text : text + CUT;
+  }
+
+  /** A value, or JSON, without the marks of {@link #ofNanos}. */
+  static String withoutCuts(String text) {
+    return text.length() < CUT.length() ? text : text.replace(CUT, "").replace(ESCAPED_CUT, "");
+  }
 
   /** An array or an object as a column keeps it. */
   static String replacedIn(String json) {

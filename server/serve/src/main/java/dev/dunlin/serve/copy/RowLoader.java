@@ -91,14 +91,7 @@ public final class RowLoader {
   }
 
   public Loaded load(NamedRows source, ClientMemory.Share memory) throws IOException {
-    TextCells cells =
-        new TextCells(
-            table,
-            table.fields(),
-            source.encoding(),
-            source.notation(),
-            zone,
-            source instanceof JsonRows);
+    TextCells cells = new TextCells(table, source, zone);
     // Each row has its line and its shape in two more columns.
     List<Type> types = Lists.concat(table.types(), List.of(Type.BIGINT, Type.TEXT));
     List<Batch> chunks = new ArrayList<>(List.of(Batch.empty(types)));

@@ -44,31 +44,42 @@ final class TextCells {
   /** Whether a value that would be rounded or lose its offset is refused. COPY only warns. */
   private final boolean isExact;
 
+  /** The key's columns, if the load replaces rows by their keys. Those are always exact. */
+  private final List<Field> upsertKey;
+
   /** For each column, the first values seen. Codes and statuses then cost one object in all. */
   private final List<Map<String, Object>> sharedValues;
 
   /** The memory in objects that has not been taken from the share yet. */
   private long objectBytes;
 
+  /**
+   * For COPY, which replaces rows only by their revisions. Elsewhere two keys that are rounded to
+   * one are a duplicate, as in PostgreSQL.
+   */
   TextCells(Relation.Table table, List<Field> columns, CopyOptions options, ZoneId zone) {
-    this(table, columns, options.encoding(), options.notation(), zone, false);
-  }
-
-  TextCells(
-      Relation.Table table,
-      List<Field> columns,
-      Encoding encoding,
-      Notation notation,
-      ZoneId zone,
-      boolean isExact) {
     this(
         columns,
         LocalEventTime.of(table),
-        encoding,
-        notation,
+        options.encoding(),
+        options.notation(),
         zone,
-        isExact,
-        columns.stream().<Map<String, Object>>map(_ -> new ConcurrentHashMap<>()).toList());
+        false,
+        table.options().revision().isPresent() ? keyOf(table) : List.of(),
+        noValues(columns));
+  }
+
+  /** For upserts and deletes. */
+  TextCells(Relation.Table table, NamedRows source, ZoneId zone) {
+    this(
+        table.fields(),
+        LocalEventTime.of(table),
+        source.encoding(),
+        source.notation(),
+        zone,
+        source instanceof JsonRows,
+        keyOf(table),
+        noValues(table.fields()));
   }
 
   private TextCells(
@@ -78,6 +89,7 @@ final class TextCells {
       Notation notation,
       ZoneId zone,
       boolean isExact,
+      List<Field> upsertKey,
       List<Map<String, Object>> sharedValues) {
     this.eventTime = eventTime;
     this.columns = columns;
@@ -85,12 +97,21 @@ final class TextCells {
     this.notation = notation;
     this.zone = zone;
     this.isExact = isExact;
+    this.upsertKey = upsertKey;
     this.sharedValues = sharedValues;
+  }
+
+  private static List<Field> keyOf(Relation.Table table) {
+    return table.key().orElse(List.of()).stream().map(table.fields()::get).toList();
+  }
+
+  private static List<Map<String, Object>> noValues(List<Field> columns) {
+    return columns.stream().<Map<String, Object>>map(_ -> new ConcurrentHashMap<>()).toList();
   }
 
   /** One for another thread, which shares values with this. */
   TextCells another() {
-    return new TextCells(columns, eventTime, encoding, notation, zone, isExact, sharedValues);
+    return new TextCells(columns, eventTime, encoding, notation, zone, isExact, upsertKey, sharedValues);
   }
 
   /** A short line still makes a cell for each of its table's columns. */
@@ -121,7 +142,13 @@ final class TextCells {
     Type type = columns.get(column).type();
     try {
       objectBytes += type.heldAsLong() ? 0 : OBJECT_BYTES + row.length(column);
-      cells.add(row.isNull(column) ? null : WireValues.parseBinary(type, row.bytes(column)));
+      Object cell = row.isNull(column) ? null : WireValues.parseBinary(type, row.bytes(column));
+      if (cell != null && upsertKey.contains(columns.get(column))) {
+        Type sent = type.unconstrained();
+        ExactValues.checkWholeKey(
+            type, TextFormat.format(sent, WireValues.parseBinary(sent, row.bytes(column))), cell);
+      }
+      cells.add(cell);
     } catch (SqlException error) {
       throw error.withContext(place(column));
     }
@@ -181,15 +208,19 @@ final class TextCells {
   /** {@code own} is the zone of the column's times. */
   private Object checked(int column, String text, Object cell, ZoneId own) {
     Type type = columns.get(column).type().element();
+    boolean isKey = upsertKey.contains(columns.get(column));
+    if (isKey) {
+      ExactValues.checkKey(type, text, cell);
+    }
     if (isExact && ExactValues.isPastDeclaredScale(type, text, cell)) {
       throw ExactValues.rounded(type).withDetail("Round it before you send it.");
     }
     if (!warnings.has(LoadWarnings.Cause.ROUNDED) && ExactValues.isRounded(type, text, cell)) {
       warnings.note(LoadWarnings.Cause.ROUNDED, place(column));
     }
-    if (!warnings.has(LoadWarnings.Cause.OFFSET_DROPPED)
+    if ((isKey || !warnings.has(LoadWarnings.Cause.OFFSET_DROPPED))
         && ExactValues.dropsOffset(type, text, cell, own)) {
-      if (isExact) {
+      if (isExact || isKey) {
         throw ExactValues.offsetDropped(type.kind() == Type.Kind.TIME ? "UTC" : Zones.name(own));
       }
       warnings.note(LoadWarnings.Cause.OFFSET_DROPPED, place(column));

@@ -30,6 +30,7 @@ import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.rows.json.ExactValues;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Principal;
@@ -481,7 +482,7 @@ public final class DirectSession {
         for (int row = 0; row < rows.size(); row++) {
           cells.add(
               switch (rows.column(c).cell(row)) {
-                case String text -> TextFormat.parse(type, text);
+                case String text -> parsed(text, table, c);
                 case Long micros -> rounded(micros, table, c);
                 case null, default -> null;
               });
@@ -497,11 +498,18 @@ public final class DirectSession {
     Field field = table.fields().get(column);
     long rounded = Timestamps.round(micros, field.type());
     if (rounded != micros && table.primaryKey().contains(column)) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER,
-          "the time has more decimals than the key column \"%s\"".formatted(field.name()));
+      throw SqlException.roundedKey(field.type()).withContext("column " + field.name());
     }
     return rounded;
+  }
+
+  private static Object parsed(String text, Relation.Table table, int column) {
+    Type type = table.fields().get(column).type();
+    Object cell = TextFormat.parse(type, text);
+    if (table.primaryKey().contains(column)) {
+      ExactValues.checkWholeKey(type, text, cell);
+    }
+    return cell;
   }
 
   private Response describe(Request.Describe request, Catalog catalog) {

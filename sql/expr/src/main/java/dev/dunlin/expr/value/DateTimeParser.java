@@ -64,6 +64,11 @@ public final class DateTimeParser {
     return parser.zone != null && !parser.zone.normalized().equals(ZoneOffset.UTC);
   }
 
+  /** Whether a time of day has a date before it. */
+  public static boolean beginsWithDate(String text) {
+    return DATE_FIRST.matcher(text).lookingAt();
+  }
+
   /** Whether a date is followed by a time other than midnight. */
   public static boolean hasTimeOfDay(String text) {
     DateTimeParser parser = new DateTimeParser(Type.DATE, text);
@@ -120,7 +125,7 @@ public final class DateTimeParser {
 
   /** A date before it and a zone after it are checked, and ignored. */
   private long readTimeOfDay() {
-    if (DATE_FIRST.matcher(text).lookingAt()) {
+    if (beginsWithDate(text)) {
       readDate();
       var _ = Timestamps.makeDate(year, month, day);
       skipSpace();
