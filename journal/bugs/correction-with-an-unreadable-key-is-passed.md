@@ -6,14 +6,12 @@
 
 **Cause.** A bad record stalled a source only if its key could be looked up, or it was a delete.
 
-**Fix.** A record that is plainly a row, and may have its key in the bad part, stalls it if the table has any row. To stall at every bad record would let any stray text stop a source, so one with no column's field is still only listed.
+**First fix.** A record that was plainly a row, and might have its key in the bad part, stalled the source if the table had any row. Stray text was still only listed, and broken JSON was searched for keys with a pattern.
+That left a value such as `1,2`, which may be a correction or stray text. A fixer (a model) tried a stall at every such value, and undid it, since the manual said that stray text is listed.
 
-**Test.** `MigratedSourceTest.aRowWhoseKeyCannotBeReadMayBeACorrection`.
+**Fix.** One rule: in a keyed table with rows, a bad record passes only if its key can be read and has no row. The search and the guesses at what a record is are gone.
+Two ways of reading a key went with them, since each could name the wrong row. A key in broken JSON may be cut short, as 1 for 12. And under `json` a record's own key may be any other of its values.
 
-**Cost.** More stalls, also for new rows with a bad key. `skip_corrections = 'all'` passes them.
+**Test.** `CorrectionsTest.soDoesAnyBadRecordButOneWhoseKeyIsKnownToHaveNoRow` and `MigratedSourceTest.aRowWhoseKeyCannotBeReadMayBeACorrection`.
 
-## What is left
-
-A value that is no JSON and has no key, such as `1,2`, may be a correction or stray text, and nothing tells which: `keyless_correction_is_only_listed`.
-A fixer (a model) tried a stall at every value that cannot be parsed, once the table has a row. The script then passed, but this file's test and `CorrectionsTest.soDoesOneOfTheDefaultFormatWhereverItsKeyCanBeFound` failed.
-Both send stray text, which K2 and the manual of 5074c773 say is listed while the source goes on. So that was undone. To search such text for stored keys was weighed, but any number in a log line would then stop a source.
+**Cost.** Stray text, or a new row with a bad key, stalls a source into a keyed table until `skip_corrections` passes it.

@@ -178,22 +178,22 @@ class CorrectionsTest {
   }
 
   @Test
-  void soDoesOneOfTheDefaultFormatWhereverItsKeyCanBeFound(Rig rig) throws Exception {
+  void soDoesAnyBadRecordButOneWhoseKeyIsKnownToHaveNoRow(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "plainly", 1, CHECKED, "");
-    rig.send("plainly", 0, null, "{'id':1,'amount':5}");
-    // The record's key counts only if the value has none.
-    rig.send("plainly", 0, "1", "{'id':2,'amount':-5}");
-    rig.send("plainly", 0, null, "noise");
-    rig.send("plainly", 0, null, "{'id':1,'amount':-5}");
-    rig.send("plainly", 0, null, "{'id':1,'amount':0.5}");
-    rig.send("plainly", 0, null, "{'amount':NaN,'shop':{'id':7},'ID':1,'card':{'id':8}}");
-    rig.send("plainly", 0, "1", "{'amou");
-    rig.send("plainly", 0, "1", null);
-    for (int offset = 3; offset <= 7; offset++) {
+    rig.send("plainly", 0, null, "{'id':12,'amount':5}");
+    rig.send("plainly", 0, "12", "{'id':2,'amount':-5}");
+    // Under json the record's key, 7, need not be the row's.
+    String[] values = {
+      "{'id':12,'amount':-5}", "12,6", "{'amount':6,'id':1", "{'id':2}{'id':12}", "{'amount':6}", null
+    };
+    for (String value : values) {
+      rig.send("plainly", 0, "7", value);
+    }
+    for (int offset = 2; offset < 2 + values.length; offset++) {
       rig.sql(feed.awaitStallAt(offset, "offset " + offset));
     }
-    assertThat(feed.rows()).containsExactly("1|5");
-    assertThat(feed.rejects()).hasSize(7);
+    assertThat(feed.rows()).containsExactly("12|5");
+    assertThat(feed.rejects()).hasSize(1 + values.length);
   }
 
   @Test

@@ -118,7 +118,7 @@ class MigratedSourceTest {
         List.of("{'fee':1,'i", "{'id':1}", "no row", "{'fee':2}", "{'fee':3,'i", "{'id':1.0}")) {
       rig.send("keyblind", 0, null, value);
     }
-    for (int offset = 4; offset < 6; offset++) {
+    for (int offset = 2; offset < 6; offset++) {
       rig.sql(feed.awaitStallAt(offset, "is bad"));
     }
     assertThat(feed.rows()).containsExactly("1|0");

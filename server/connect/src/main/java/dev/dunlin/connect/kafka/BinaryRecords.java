@@ -113,18 +113,6 @@ final class BinaryRecords implements Decoder.Format {
   }
 
   @Override
-  public boolean deletes(ConsumerRecord<byte[], byte[]> record) {
-    return inner.deletes(record);
-  }
-
-  /** A value that names a known schema is a row, even if its bytes do not fit that. */
-  @Override
-  public boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
-    return (last != null && last.value() == null && record.value() != null)
-        || inner.mayHideKey(record);
-  }
-
-  @Override
   public void forgetLast() {
     last = null;
     inner.forgetLast();

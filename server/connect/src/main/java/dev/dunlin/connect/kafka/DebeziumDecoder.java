@@ -161,13 +161,6 @@ final class DebeziumDecoder implements Decoder.Format {
         .toList();
   }
 
-  @Override
-  public boolean deletes(ConsumerRecord<byte[], byte[]> record) {
-    return record.value() == null
-        ? record.key() != null
-        : valueSpelling != null && event.op().equals("d");
-  }
-
   private Optional<SqlException> doubt(ConsumerRecord<byte[], byte[]> record) {
     List<Integer> omitted =
         event.after.isEmpty()

@@ -129,16 +129,8 @@ final class Decoder {
     /** The ways to read a key from the record that has just failed. Each may fail too. */
     List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record);
 
-    /** Whether the record that has just failed says that it deletes a row. */
-    boolean deletes(ConsumerRecord<byte[], byte[]> record);
-
     /** Lets go of the last record, which nothing counts. */
     default void forgetLast() {}
-
-    /** After {@link #targetsOf}: whether that record is a row, and may have a key in a bad part. */
-    default boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
-      return false;
-    }
   }
 
   final RowMaker rows;
@@ -194,8 +186,7 @@ final class Decoder {
 
   /**
    * The rows that a record which has just failed was for, as far as it can be read. Each has its
-   * key, and its revision if that is known. A delete or a row whose key cannot be read has a row of
-   * NULLs.
+   * key, and its revision if that is known. If no key can be read, there is one row of NULLs.
    */
   List<@Nullable Object[]> targetsOf(ConsumerRecord<byte[], byte[]> record) {
     List<@Nullable Object[]> targets = new ArrayList<>();
@@ -203,11 +194,11 @@ final class Decoder {
       try {
         targets.add(target.get());
       } catch (SqlException _) {
-        // No stored row has a key that cannot be read.
+        // Another way may tell the key.
       }
     }
     targets.removeIf(target -> StoredRows.keyOf(table, target).contains(null));
-    if (targets.isEmpty() && (format.deletes(record) || format.mayHideKey(record))) {
+    if (targets.isEmpty()) {
       targets.add(new Object[table.fields().size()]);
     }
     return targets;

@@ -19,7 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the bad record that a source may not pass: one that changes or deletes a row which is still
+ * Finds the bad record that a source may not pass: one that may change or delete a row which is still
  * stored. To reject that record would leave an outdated row in every view.
  */
 final class RejectedCorrections {
@@ -154,8 +154,7 @@ final class RejectedCorrections {
       }
     }
     // A record whose key cannot be read may be for any row.
-    if (event.effect().stored() == null
-        && targets(event).anyMatch(row -> keyOf(row).contains(null))) {
+    if (targets(event).anyMatch(row -> keyOf(row).contains(null))) {
       return !isFirst || lookup.hasRowWith(Map.of());
     }
     return targets(event)

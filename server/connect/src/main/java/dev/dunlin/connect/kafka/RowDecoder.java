@@ -35,15 +35,11 @@ final class RowDecoder implements Decoder.Format {
   private final FieldPaths valuePaths;
   private final FieldPaths keyPaths;
   private final JsonRow.Spelling plain;
-  private final KeySearch keySearch;
   private final Set<String> formerNames;
   private final TrailingTombstones tombstones = new TrailingTombstones();
 
   /** The partitions of which the source has read a record. */
   private final BitSet begun = new BitSet();
-
-  /** Whether the last bad record's value is JSON that ends too early, or is wrong within. */
-  private boolean isBroken;
 
   RowDecoder(Connector source, Relation.Table table, RowMaker rows) {
     this.source = source;
@@ -57,7 +53,6 @@ final class RowDecoder implements Decoder.Format {
     keyPaths = new FieldPaths(key, SourcePaths.ofKeys(source, table));
     formerNames =
         FormerNames.of(source).stream().map(FormerNames.Entry::name).collect(Collectors.toSet());
-    keySearch = new KeySearch(source, table);
     plain = ConnectValues.ofPlainJson(source, table);
   }
 
@@ -113,55 +108,26 @@ final class RowDecoder implements Decoder.Format {
   @Override
   public List<Supplier<@Nullable Object[]>> targetsOf(ConsumerRecord<byte[], byte[]> record) {
     byte[] bytes = record.value();
-    List<JsonRow> inValue = new ArrayList<>(List.of(value));
     value.clear();
-    isBroken = false;
     if (bytes != null) {
       try {
         JsonRow.parse(bytes, 0, bytes.length, valuePaths::read);
       } catch (SqlException _) {
-        isBroken = true;
-        inValue.addAll(valueHasKey() ? List.of() : keySearch.candidatesIn(bytes));
+        // A key in broken JSON may have been cut short, or be the first of several.
+        value.clear();
       }
     }
-    List<Supplier<@Nullable Object[]>> targets = new ArrayList<>();
-    for (JsonRow given : inValue) {
-      targets.add(() -> rows.withAnyRevision(rows.key(given, plain, record), value, plain));
-    }
+    Supplier<@Nullable Object[]> byValue =
+        () -> rows.withAnyRevision(rows.key(value, plain, record), value, plain);
     // Under json, a record's key may be any other of its values.
-    if (isUpsert || !valueHasKey()) {
-      targets.add(() -> rows.withAnyRevision(keyOf(record), value, plain));
-    }
-    return targets;
-  }
-
-  @Override
-  public boolean deletes(ConsumerRecord<byte[], byte[]> record) {
-    try {
-      return record.value() == null
-          ? record.key() != null && (isUpsert || Operation.ofHeader(record) == Operation.DELETE)
-          : Operation.ofValue(value, formerNames).deletes();
-    } catch (SqlException _) {
-      return false;
-    }
-  }
-
-  @Override
-  public boolean mayHideKey(ConsumerRecord<byte[], byte[]> record) {
-    return !value.isEmpty()
-        && (isBroken
-            || valueHasKey()
-            || !value.unknownFields().isEmpty()
-            || (isUpsert && record.key() != null));
+    return isUpsert
+        ? List.of(byValue, () -> rows.withAnyRevision(keyOf(record), value, plain))
+        : List.of(byValue);
   }
 
   @Override
   public void forgetLast() {
     value.clear();
-  }
-
-  private boolean valueHasKey() {
-    return table.primaryKey().stream().noneMatch(c -> value.given(c).isEmpty());
   }
 
   private Effect store(ConsumerRecord<byte[], byte[]> record) {
