@@ -17,15 +17,16 @@ A record's timestamp is cut to its column's precision. Rounding would let a row 
 
 **Cost.** A new source of nanoseconds needs `extra_decimals`. Arrays, and values in unusual forms, are parsed more than once. That was not measured.
 
-## What is left
+## Older sources
 
-An older source still rounds: `older_source_changes_values`. A column cannot hold the digits, and to stop or to reject would break a working pipeline at the upgrade.
-It is no longer silent. It logs its first rounding before it saves the row, and shows as stalled until it has `extra_decimals`. `RecordValuesTest` and that script test this.
+A source of format 7 or earlier has no `extra_decimals`, and one of format 5 or earlier no `partial`. In format 8 such a source went on rounding, and showed as stalled. One with no `partial` wiped the values that a record left out.
+Now it reads as a new source does, but stalls at its first bad record until both options are set (`RejectedCorrections`). So it changes no value and rejects no record that it used to save, and one whose records all fit never stops.
+To stall every such source at the upgrade would have been less code, but would stop pipelines that have nothing to choose. `RecordValuesTest` and `WavesTest` test this.
 
 ### The attempt to close it
 
-A fixer (a model) gave older sources the rules of new ones: nanoseconds are a bad record, and a [type that Debezium misreads](debezium-misreads-bits-and-documents.md) stops the source.
-Both cases of the script then passed. But two pipelines that follow the manual of `5074c773` broke at the upgrade, on node processes, in one run each:
+Before that, a fixer (a model) gave older sources the rules of new ones: nanoseconds are a bad record, and a [type that Debezium misreads](debezium-misreads-bits-and-documents.md) stops the source.
+No value was changed then. But two pipelines that follow the manual of `5074c773` broke at the upgrade, on node processes, in one run each:
 
 | pipeline | after the upgrade |
 |---|---|
@@ -37,6 +38,5 @@ So it was undone. A step in the upgrade could set `extra_decimals = 'round'` fir
 | option, argued and not built | |
 |---|---|
 | Save the digits | A time has 64 bits of microseconds, as in PostgreSQL. So such a record is either changed or not saved |
-| Stall, and reject nothing | Nothing is lost, but the pipeline still stops at the upgrade |
-| Refuse only a rounding that carries into the next second or day | It would pass the script, leave all other values rounded, and refuse a working pipeline's records at random |
+| Refuse only a rounding that carries into the next second or day | It would leave all other values rounded, and refuse a working pipeline's records at random |
 | Decode the bits from the upgrade on | One column would hold both forms, a delete would miss an old row that has bits in its key, and a reader that decodes base64 would break |

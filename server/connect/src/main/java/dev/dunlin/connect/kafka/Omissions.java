@@ -15,11 +15,10 @@ enum Omissions {
    */
   REPLACE;
 
-  /** A source of format 5 or earlier has no such option, and was created to replace whole rows. */
   static Omissions of(Connector source) {
     return source
         .option(Option.PARTIAL)
         .map(word -> valueOf(word.toUpperCase(Locale.ROOT)))
-        .orElse(REPLACE);
+        .orElse(REJECT);
   }
 }

@@ -153,8 +153,8 @@ public final class Preflight {
       }
       if (connector.kind() == Connector.Kind.SOURCE) {
         learned.put(Option.TOPIC_ID, shape.id());
-        // Only a source of an earlier format lacks these, and is the more lenient for it.
-        for (Option option : List.of(Option.PARTIAL, Option.EXTRA_DECIMALS)) {
+        // A source of an earlier format that lacks one must be given it by its user.
+        for (Option option : RejectedCorrections.RULES) {
           if (connector.option(option).isEmpty()
               && before.stream().allMatch(old -> old.option(option).isPresent())) {
             learned.put(option, "reject");

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +26,18 @@ import org.jspecify.annotations.Nullable;
 final class RejectedCorrections {
   private static final String SKIP_ALL = "all";
 
+  /**
+   * A source of format 7 or earlier may lack these, and used to change the values that they now
+   * have it reject. It passes no bad record until its user has chosen.
+   */
+  static final List<Option> RULES = List.of(Option.EXTRA_DECIMALS, Option.PARTIAL);
+
   private final Connector source;
   private final Relation.Table table;
   private final StoredRows.Lookup lookup;
   private final Predicate<ConsumerRecord<byte[], byte[]>> wasPassed;
   private final boolean stalls;
+  private final List<Option> lackingRules;
   private final Map<Integer, Long> skipped;
 
   /**
@@ -47,6 +55,7 @@ final class RejectedCorrections {
     this.wasPassed = wasPassed;
     stalls = table.key().isPresent() && !skipsAll(source);
     skipped = skippedOf(source);
+    lackingRules = RULES.stream().filter(rule -> source.option(rule).isEmpty()).toList();
   }
 
   /** The option {@code skip_corrections}, if it names records. Throws if it cannot be read. */
@@ -71,6 +80,12 @@ final class RejectedCorrections {
       List<SourceBatch.Event> wave,
       Map<ConsumerRecord<byte[], byte[]>, SqlException> rejects,
       long clockMicros) {
+    if (!lackingRules.isEmpty() && !rejects.isEmpty()) {
+      return IntStream.range(0, wave.size())
+          .filter(at -> isSuspect(wave.get(at), rejects.get(wave.get(at).record())))
+          .filter(at -> !wasPassed.test(wave.get(at).record()))
+          .findFirst();
+    }
     if (!stalls || rejects.isEmpty()) {
       return OptionalInt.empty();
     }
@@ -102,6 +117,17 @@ final class RejectedCorrections {
 
   /** The error with which the source stalls at a record. */
   SqlException stallAt(ConsumerRecord<byte[], byte[]> record, SqlException why) {
+    String cause = Outcomes.storable(Outcomes.describe(why), 500).replaceFirst("\\.$", "");
+    if (!lackingRules.isEmpty()) {
+      Option rule = lackingRules.getFirst();
+      return new SqlException(
+              why.state(),
+              "the record at offset %d of partition %d is bad, and the source is older than the option %s"
+                  .formatted(record.offset(), record.partition(), rule.sqlName()))
+          .withDetail(
+              "%s. It used to act as with extra_decimals = 'round' or partial = 'replace', which change values. Set that, or refuse such records with %s"
+                  .formatted(cause, Offsets.alterStatement(source, rule, "reject")));
+    }
     Map<Integer, Long> skip = new HashMap<>(skipped);
     skip.put(record.partition(), record.offset());
     return new SqlException(
@@ -111,7 +137,7 @@ final class RejectedCorrections {
         .withDetail(
             "%s (key %s). Remove the cause, or mend the row yourself and go on with %s"
                 .formatted(
-                    Outcomes.storable(Outcomes.describe(why), 500).replaceFirst("\\.$", ""),
+                    cause,
                     Outcomes.storable(keyText(record), 100),
                     Offsets.alterStatement(source, Option.SKIP_CORRECTIONS, Offsets.text(skip))));
   }

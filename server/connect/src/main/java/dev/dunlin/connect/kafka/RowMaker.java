@@ -48,9 +48,6 @@ final class RowMaker {
    */
   private final boolean rounds;
 
-  /** A source of format 7 or earlier lacks that option, and its producers may send nanoseconds. */
-  private final boolean checksOnlyDeclaredScales;
-
   /** The columns to watch for {@link FedColumns}, and those of them that records have filled. */
   private final int[] unfed;
 
@@ -59,7 +56,6 @@ final class RowMaker {
   private final @Nullable LocalEventTime eventTime;
   private List<@Nullable Object> defaults = List.of();
   private Instant renewedAt = Instant.EPOCH;
-  private Optional<String> roundedColumn = Optional.empty();
 
   RowMaker(Connector source, Relation.Table table) {
     this.table = table;
@@ -72,7 +68,6 @@ final class RowMaker {
             ? new int[0]
             : FedColumns.unnoted(source, table).toArray();
     rounds = source.option(Option.EXTRA_DECIMALS).equals(Optional.of("round"));
-    checksOnlyDeclaredScales = source.option(Option.EXTRA_DECIMALS).isEmpty();
     timestampColumn = ConnectorTables.timestampColumn(source, table);
     stampsAreRevisions =
         timestampColumn.isPresent() && timestampColumn.equals(table.options().revision());
@@ -93,11 +88,6 @@ final class RowMaker {
     Instant next = renewedAt.plus(1, ChronoUnit.MICROS);
     renewedAt = now.isAfter(next) ? now : next;
     defaults = RowDefaults.forRepeatable(table, renewedAt);
-  }
-
-  /** A column in which a value was rounded, though no option asks for that. */
-  Optional<String> roundedColumn() {
-    return roundedColumn;
   }
 
   /** The added columns that records have filled for the first time. */
@@ -237,16 +227,9 @@ final class RowMaker {
     if (isKey) {
       ExactValues.checkKey(type, text, cell);
     }
-    if (checksOnlyDeclaredScales
-        ? ExactValues.isPastDeclaredScale(type, text, cell)
-        : !rounds && ExactValues.isRounded(type, text, cell)) {
+    if (!rounds && ExactValues.isRounded(type, text, cell)) {
       throw ExactValues.rounded(type)
           .withDetail("To round such values, set the source's option extra_decimals to round.");
-    }
-    if (checksOnlyDeclaredScales
-        && roundedColumn.isEmpty()
-        && ExactValues.isRounded(type, text, cell)) {
-      roundedColumn = Optional.of(table.fields().get(column).name());
     }
     OptionalLong instant = ExactValues.instantOf(type, text, cell);
     if (instant.isEmpty()) {

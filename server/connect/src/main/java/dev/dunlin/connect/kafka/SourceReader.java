@@ -208,7 +208,6 @@ final class SourceReader {
 
   private FamilyWrites.Outcome save(SourceBatch batch, Gathering gathering) {
     if (logAny(decoder.doubts.origin.optionsToLog())
-        || logAny(UnaskedRounding.optionsFor(source, decoder.rows))
         || logAny(FedColumns.with(source, writes.table(), decoder.rows.newlyFedColumns()))) {
       return FamilyWrites.Outcome.ALTERED;
     }
@@ -356,8 +355,7 @@ final class SourceReader {
       Optional<String> obstacle =
           ends.obstacle(part, at.offset())
               .or(() -> shift.standstill.obstacle(part, at.offset()))
-              .or(shift.upstream::warning)
-              .or(() -> UnaskedRounding.warning(source));
+              .or(shift.upstream::warning);
       if (isRunning && obstacle.isEmpty()) {
         shift.reached(part, at, shift.lagAt(part, at.offset()));
       } else {

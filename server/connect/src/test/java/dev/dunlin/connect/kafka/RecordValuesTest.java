@@ -55,22 +55,9 @@ class RecordValuesTest {
   }
 
   @Test
-  void aSourceOfAnEarlierReleaseStillTakesNanoseconds() {
-    assertRead(Map.of(), Type.TIME, "12:00:00.1234567", "12:00:00.123457");
-    assertThat(read(Map.of(), SECONDS, "\"2026-01-01T10:00:00.5\"")).isEqualTo("22023");
-  }
-
-  @Test
-  void itThenSaysSoUntilItIsGivenARule() {
-    Connector source = new Connector(1, Connector.Kind.SOURCE, "s", "t", Map.of());
-    Decoder decoder = decoder(Map.of(), Type.TIME);
-    var _ = read(decoder, Type.TIME, "\"12:00:00.123456000\"");
-    assertThat(UnaskedRounding.optionsFor(source, decoder.rows)).isEmpty();
-    var _ = read(decoder, Type.TIME, "\"12:00:00.1234567\"");
-    Connector noted = source.with(UnaskedRounding.optionsFor(source, decoder.rows));
-    assertThat(UnaskedRounding.optionsFor(noted, decoder.rows)).isEmpty();
-    assertThat(UnaskedRounding.warning(noted)).isPresent();
-    assertThat(UnaskedRounding.warning(noted.with(ROUNDING))).isEmpty();
+  void aSourceOfAnEarlierReleaseRoundsNothingUnasked() {
+    assertThat(inEachForm(Map.of(), Type.TIME, "12:00:00.1234567")).containsOnly("22023");
+    assertThat(inEachForm(Map.of(), Type.DATE, "2026-01-01T10:00")).containsOnly("22023");
   }
 
   @Test

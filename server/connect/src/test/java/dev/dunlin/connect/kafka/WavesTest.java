@@ -38,7 +38,7 @@ class WavesTest {
           new Field("body", Type.TEXT, true));
   private static final Relation.Table TABLE = tableOf(FIELDS);
   private static final Connector SOURCE =
-      new Connector(1, Connector.Kind.SOURCE, "files", "files", Map.of(Option.FORMAT, "debezium"));
+      new Connector(1, Connector.Kind.SOURCE, "files", "files", Map.of(Option.FORMAT, "debezium", Option.PARTIAL, "replace", Option.EXTRA_DECIMALS, "reject"));
 
   private final List<ConsumerRecord<byte[], byte[]>> topic = new ArrayList<>();
   private final Map<Long, List<Object>> database = new TreeMap<>();
@@ -88,6 +88,29 @@ class WavesTest {
     table.put(1L, List.of(1L, 0L, "new"));
     waves.takeBack();
     assertThat(waves.next().rows().row(0)).startsWith(1L, 1L, "new");
+  }
+
+  @Test
+  void aSourceOfAnEarlierReleaseStallsWhereItWouldWipeAValueOrRejectARecord() {
+    table.put(1L, List.of(1L, 0L, "old"));
+    for (String after : List.of("{\"id\":1,\"n\":1}", "{\"id\":3,\"n\":\"bad\"}")) {
+      source =
+          new Connector(
+              1,
+              Connector.Kind.SOURCE,
+              "files",
+              "files",
+              Map.of(Option.FORMAT, "debezium", Option.SKIP_CORRECTIONS, "all"));
+      topic.clear();
+      emit(2, "c", null, row(2, 1, "new"));
+      emit(3, "c", null, after);
+      Waves waves = waves(0, 2, 4);
+      assertThat(waves.next().rows().size()).isOne();
+      Waves.Wave last = waves.next();
+      assertThat(last.rows().size() + last.rejects().size()).isZero();
+      assertThat(batch.stall().orElseThrow().cause().orElseThrow())
+          .hasMessageContainingAll("offset 1", "extra_decimals");
+    }
   }
 
   @Test
@@ -250,7 +273,7 @@ class WavesTest {
   }
 
   private Waves waves(Relation.Table into, int from, int to, int eventsInRead) {
-    batch = new SourceBatch(new Decoder(SOURCE, into), InstantSource.system(), () -> 0);
+    batch = new SourceBatch(new Decoder(source, into), InstantSource.system(), () -> 0);
     if (isOneTransaction) {
       batch.beginTransaction();
     }

@@ -122,7 +122,7 @@ public enum Option {
   FED_COLUMNS(Use.LEARNED),
   /** See {@link FormerNames#accepted}. */
   ACCEPTED_NAMES(Use.LEARNED),
-  /** A source with no {@link #EXTRA_DECIMALS} has rounded a value of this column. */
+  /** Only format 8 logged it, and nothing reads it. */
   ROUNDED_COLUMN(Use.LEARNED),
   FORMER_DEFAULTS(Use.LEARNED),
   KEYS_MOVED(Use.LEARNED),
