@@ -29,8 +29,8 @@ record SnapshotMark(boolean isRead, String place, String transaction) {
     if (last == null) {
       return place.startsWith("first");
     }
-    if (!transaction.isEmpty() && transaction.equals(last.transaction)) {
-      return place.equals("first");
+    if (!transaction.isEmpty() && !last.transaction.isEmpty()) {
+      return place.equals("first") || !transaction.equals(last.transaction);
     }
     return place.startsWith("first") || !last.isRead || last.place.startsWith("last");
   }

@@ -13,4 +13,11 @@ class SnapshotMarkTest {
     assertThat(new SnapshotMark(true, "first_in_data_collection", "8").beginsAfter(end)).isTrue();
     assertThat(new SnapshotMark(true, "last", "8").beginsAfter(end)).isTrue();
   }
+
+  @Test
+  void aSnapshotOfOneRowMayFollowOneThatWasCutOff() {
+    SnapshotMark middle = new SnapshotMark(true, "true", "7");
+    assertThat(new SnapshotMark(true, "last", "7").beginsAfter(middle)).isFalse();
+    assertThat(new SnapshotMark(true, "last", "8").beginsAfter(middle)).isTrue();
+  }
 }
