@@ -255,7 +255,7 @@ class AvroTest {
         feed.name(),
         keys.getLast(),
         AvroTopics.framed(topics.register("keyed", record(NOTE), ""), new byte[1]));
-    assertThat(feed.awaitStallAt(3, "would leave its old row")).contains("skip_corrections");
+    assertThat(feed.awaitStallAt(3, "may leave its old row")).contains("skip_corrections");
     assertThat(rig.sql("SELECT * FROM " + feed.name()))
         .containsExactly(
             Map.of("id", "ffffffff-ffff-fffe-0000-000000000000", "raw", "\\xfffffffffffffffe")

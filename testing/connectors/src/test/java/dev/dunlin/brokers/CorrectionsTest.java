@@ -184,7 +184,12 @@ class CorrectionsTest {
     rig.send("plainly", 0, "12", "{'id':2,'amount':-5}");
     // Under json the record's key, 7, need not be the row's.
     String[] values = {
-      "{'id':12,'amount':-5}", "12,6", "{'amount':6,'id':1", "{'id':2}{'id':12}", "{'amount':6}", null
+      "{'id':12,'amount':-5}",
+      "12,6",
+      "{'amount':6,'id':1",
+      "{'id':2}{'id':12}",
+      "{'amount':6}",
+      null
     };
     for (String value : values) {
       rig.send("plainly", 0, "7", value);

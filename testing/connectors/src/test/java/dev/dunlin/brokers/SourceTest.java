@@ -31,7 +31,7 @@ class SourceTest {
         CREATE TABLE pay (id BIGINT PRIMARY KEY, amount NUMERIC(20, 2) NOT NULL CHECK (amount > 0), note TEXT DEFAULT 'none',
           extra JSONB, at TIMESTAMPTZ DEFAULT now(), tag UUID DEFAULT gen_random_uuid()) WITH (event_time = 'at', retention = '1 day')\
         """);
-    rig.createSource("pay", ", partial = 'replace', skip_corrections = '0:5'");
+    rig.createSource("pay", ", partial = 'replace', skip_corrections = 'all'");
     for (String value :
         Arrays.asList(
             "{'id': 1, 'amount': 123456789012345678.91, 'extra': {'a': [1.10]}, 'unknown': {}}",

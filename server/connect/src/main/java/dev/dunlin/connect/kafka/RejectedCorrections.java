@@ -20,8 +20,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the bad record that a source may not pass: one that may change or delete a row which is still
- * stored. To reject that record would leave an outdated row in every view.
+ * Finds the bad record that a source may not pass: one that may change or delete a row which is
+ * still stored. To reject that record would leave an outdated row in every view.
  */
 final class RejectedCorrections {
   private static final String SKIP_ALL = "all";
@@ -132,7 +132,7 @@ final class RejectedCorrections {
     skip.put(record.partition(), record.offset());
     return new SqlException(
             why.state(),
-            "the record at offset %d of partition %d is bad, and would leave its old row in the table"
+            "the record at offset %d of partition %d is bad, and may leave its old row in the table"
                 .formatted(record.offset(), record.partition()))
         .withDetail(
             "%s (key %s). Remove the cause, or mend the row yourself and go on with %s"

@@ -12,7 +12,6 @@ import dev.dunlin.plan.connect.FormerNames;
 import dev.dunlin.rows.json.FieldPaths;
 import dev.dunlin.rows.json.JsonRow;
 import dev.dunlin.rows.wire.Utf8;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;

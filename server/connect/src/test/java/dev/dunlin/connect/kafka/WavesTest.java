@@ -38,7 +38,18 @@ class WavesTest {
           new Field("body", Type.TEXT, true));
   private static final Relation.Table TABLE = tableOf(FIELDS);
   private static final Connector SOURCE =
-      new Connector(1, Connector.Kind.SOURCE, "files", "files", Map.of(Option.FORMAT, "debezium", Option.PARTIAL, "replace", Option.EXTRA_DECIMALS, "reject"));
+      new Connector(
+          1,
+          Connector.Kind.SOURCE,
+          "files",
+          "files",
+          Map.of(
+              Option.FORMAT,
+              "debezium",
+              Option.PARTIAL,
+              "replace",
+              Option.EXTRA_DECIMALS,
+              "reject"));
 
   private final List<ConsumerRecord<byte[], byte[]>> topic = new ArrayList<>();
   private final Map<Long, List<Object>> database = new TreeMap<>();

@@ -146,8 +146,9 @@ class OutsideValuesTest {
     node.sql("CREATE TABLE keyed (k %s PRIMARY KEY, n INT) WITH (revision = 'n')".formatted(type));
     assertThat(post("keyed", "", "k,n\n%s,1\n%s,2\n".formatted(exact, other)))
         .contains("\"saved\":1", "22023");
-    String lines = "{\"k\": \"%1$s\", \"n\": 3}\n{\"k\": \"%1$s\", \"_op\": \"delete\"}";
-    assertThat(node.post("/v1/tables/keyed/rows", "application/jsonl", lines.formatted(other)).body())
+    String lines =
+        "{\"k\": \"%1$s\", \"n\": 3}\n{\"k\": \"%1$s\", \"_op\": \"delete\"}".formatted(other);
+    assertThat(node.post("/v1/tables/keyed/rows", "application/jsonl", lines).body())
         .contains("\"saved\":0", "22023");
     assertThatThrownBy(() -> copy("keyed", "", other + ",4\n"))
         .isInstanceOfSatisfying(

@@ -8,7 +8,6 @@ import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.DateTimeParser;
 import dev.dunlin.expr.value.Decimals;
-import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Texts;
 import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Zones;
@@ -21,7 +20,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * SQL reads a quoted text into a NUMERIC by rounding it, and into a TIMESTAMP by dropping its
@@ -38,8 +36,8 @@ public final class ExactValues {
   private ExactValues() {}
 
   /**
-   * Throws if a key's cell is not the value that {@code text} says. Another
-   * text could then give the same cell, and its upsert would replace this one's row.
+   * Throws if a key's cell is not the value that {@code text} says. Another text could then give
+   * the same cell, and its upsert would replace this one's row.
    */
   public static void checkKey(Type type, String text, Object cell) {
     boolean differs =

@@ -111,7 +111,8 @@ final class TextCells {
 
   /** One for another thread, which shares values with this. */
   TextCells another() {
-    return new TextCells(columns, eventTime, encoding, notation, zone, isExact, upsertKey, sharedValues);
+    return new TextCells(
+        columns, eventTime, encoding, notation, zone, isExact, upsertKey, sharedValues);
   }
 
   /** A short line still makes a cell for each of its table's columns. */
