@@ -31,5 +31,5 @@ A source with one partition, no primary key, or a `timestamp_column` for a revis
 
 ## What is left
 
-Timestamps are the only evidence for two records that were in Kafka at the same time, or within about a second of that. If they lie, nothing can tell.
+Timestamps were the only evidence for two records that were in Kafka at the same time. Such records [now stall the source](source-guesses-the-order-of-two-partitions.md#timestamps-no-longer-decide).
 Rows that an earlier release saved have no entries, so let sources catch up before an upgrade.

@@ -8,8 +8,8 @@
 
 **Fix.** Once an open transaction shows as a stall, `PartitionEnds` marks the records from its start on at each look.
 
-**Test.** `RecordArrivalsTest`, and `fixed/test_open_transaction_lets_timestamps_decide.py`.
+**Test.** `fixed/test_open_transaction_lets_timestamps_decide.py`.
 
 **Cost.** A transaction of over 10 s can lead to a stall for the order, if its partition's keys also go to others.
 
-**Left.** Records are not marked while the cluster refuses a source's writes: `refused_source_guesses_the_order`. Marks there would turn each overload into a stall for producers that spread a key.
+**Since then.** The marks are gone, because [timestamps no longer decide](source-guesses-the-order-of-two-partitions.md#timestamps-no-longer-decide) for any record.

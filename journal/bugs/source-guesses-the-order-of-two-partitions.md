@@ -10,23 +10,36 @@
 Kafka's admin client cannot ask for a leader's true end. So a record that seems later, but has an earlier timestamp from the last 45 s, is a tie, and entries settle 45 s later.
 Letting the timestamp decide there would have dropped the corrections of a producer whose clock is slow.
 
-After a restart, timestamps still decided between records that a running reader would have seen come in turn. `RecordArrivals` now marks the records that came in a gap between two looks: over 2 s between readers, or 10 s within one. Such a record is a tie, whichever is read last.
+After a restart, timestamps still decided between records that a running reader would have seen come in turn. Format 8's `RecordArrivals` marked the records that came in a gap between two looks: over 2 s between readers, or 10 s within one. Such a record was a tie, whichever is read last.
 The later timestamp still keeps the row, so `accept_partitions` gives the right table if the clocks were right.
 
-**Test.** `KeyOrderTest`, `RecordArrivalsTest`, three cases of `GrowthTest`, and the control of `close_records_go_by_timestamps`, which kills all nodes.
+**Test.** `KeyOrderTest`, `RecordArrivalsTest`, and `GrowthTest`.
 
 **Cost.** A new kind of store, and one question to all shards for each batch of a keyed topic with several partitions. Entries last about 70 s instead of 20 s. Speed was not measured.
 A producer that spreads a key's records over partitions can stall its source at any outage.
 
+## Timestamps no longer decide
+
+Those marks left two losses. A correction from a slow clock lost in silence if it came before its record was saved, or while the cluster refused writes: on full disks, all six sources kept the old value.
+No rule can close that and still let keys move under load. Two records that come between two looks leave the same topic in either order. A fixer (a model) had tried a stall, and undone it since two tests wanted a later timestamp to decide.
+
+From level 9 on, `RecordPair` asks for proof: one partition, revisions, or a record that reached Kafka after the other was saved. All else that differs is a tie, so the marks for gaps, stalls and open transactions are gone.
+Writing it as one rule showed three more holes:
+
+- A partition's next record passed if its previous one had equalled the other partition's. An entry now keeps that as a *latent* doubt.
+- A later timestamp ended a tie, often before the reader had asked for it.
+- A delete with its row's revision was left out if its timestamp was earlier.
+
+An added partition must not stall each doubling. When its barrier opens, its records count as later than the version of that moment, and an earlier timestamp still makes a tie. To trust an added partition for good was weighed, but a key that is sent to it and to an old one days later would again go by timestamps.
+Only Debezium's is trusted for good, once a transaction has needed it before its barrier opened, since those are saved in the database's order.
+
+The row of a tie is still chosen by the timestamps. To let the last record read win would have deleted the store of records that were left out, but `accept_partitions` would then give a wrong table even with right clocks.
+
+**Test.** `KeyOrderTest.everyKeyEndsWithItsLastValueOrIsTied` reads random histories in random orders. `GrowthTest` has the slow clock, and `BusyTopicTest` doublings under load and kills.
+
+**Cost.** A producer that spreads a key's records over partitions stalls its source as soon as two come close together. So can one that learns of added partitions later than another.
+
 ## What is left
 
-A restart can turn a win into a stall. It must: afterwards, a correction from a slow clock and a record that was truly earlier leave the same topic.
-
-Timestamps still decide if the second record comes before a reader has looked since the first was saved. A stall there would stop each key that moves under load, which the manual allows.
-For the same reason, no record of an added partition is marked: each doubling during an outage would stall.
-
-A fixer (a model) tried that stall: `KeyOrder` took each moved record for a tie unless it came after the other was saved. `close_records_go_by_timestamps` then passed, but two cases of `KeyOrderTest` failed, in which a later timestamp must decide. It was undone.
-No rule can keep both. Two records that come between two looks leave the same topic in either order, so a slow clock's correction cannot be told from an earlier record with a right clock.
-To store the look that first saw each record would shorten the window of a source that lags, but not close it. That was not built.
-
-While the cluster refuses writes, nothing is saved, and [no record is marked](open-transaction-lets-timestamps-decide.md). In `refused_source_guesses_the_order`, the disks are full and the correction comes 5 s after its record. All six sources kept the old value, with no stall or reject.
+The barrier assumes that keys move only to the added partitions. A key that goes back before the barrier opens, with a timestamp earlier than its record in the added one, looks exactly like a key that moved once.
+A bad record makes no entry. It is only listed if its key's earlier record is still unread in another partition.

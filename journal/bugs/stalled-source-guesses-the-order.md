@@ -9,6 +9,8 @@
 **Fix.** Once a reader has failed for about 2 s, it marks all its unsaved records, and those up to its next look, as it would after a gap. The marks are saved with its progress, so they outlast an `ALTER SOURCE`.
 A mark at each failure was weighed. It would have a brief failover stall each source that lags and whose keys move.
 
-**Test.** `RecordArrivalsTest`, and `fixed/test_stalled_source_guesses_the_order.py`.
+**Test.** `fixed/test_stalled_source_guesses_the_order.py`.
 
 **Cost.** A producer that spreads a key's records over partitions can turn any stall into one for their order.
+
+**Since then.** The marks are gone, because [timestamps no longer decide](source-guesses-the-order-of-two-partitions.md#timestamps-no-longer-decide) for any record.

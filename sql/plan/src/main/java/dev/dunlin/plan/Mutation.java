@@ -184,8 +184,7 @@ public sealed interface Mutation {
    * @param settledVersion present if the rows have <em>stamps</em>, which order a key's records
    *     across partitions. Every record that Kafka had when this version was finished is saved. A
    *     stamp comes before the guard: the record's timestamp, and a version that was finished
-   *     before Kafka had the record. That is negated if Kafka only seems not to have had it, and
-   *     may have the bit {@link #UNWATCHED}
+   *     before Kafka had the record. That is negated if Kafka only seems not to have had it
    * @param beatsTombstones whether each partition's rows are in the order in which their keys were
    *     written, so that one beats a tombstone of any revision
    */
@@ -200,9 +199,6 @@ public sealed interface Mutation {
       implements Mutation {
     /** So many of the lowest bits of a row's partition are Kafka's number for it. */
     public static final int PARTITION_BITS = 20;
-
-    /** In the magnitude of a stamp's version: the record came while its partition had no reader. */
-    public static final long UNWATCHED = 1L << 62;
 
     /** The row may replace any value in this column. */
     public static final char FREE = '+';

@@ -131,6 +131,7 @@ class GrowthTest {
           "SELECT next_offset + lag FROM dunlin.sources WHERE name = 'overtaken' AND kafka_partition = 0",
           "2");
       slow.commitTransaction();
+      acceptTie(feed);
       assertThat(feed.rows()).containsExactly("1|2", "2|1");
     }
   }
@@ -174,7 +175,25 @@ class GrowthTest {
   }
 
   @Test
-  void anOldRecordThatIsReadLastLosesToANewerOneOfAnotherPartition(Rig rig) throws Exception {
+  void aCorrectionFromASlowClockInAnotherPartitionStallsTheSource(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "slow_clock", 2, PLAIN, UPSERT);
+    long now = System.currentTimeMillis();
+    try (KafkaProducer<String, String> both = rig.producer(Map.of("transactional.id", "clocks"))) {
+      // So both are in Kafka before either is saved.
+      both.initTransactions();
+      both.beginTransaction();
+      for (int n = 0; n < 2; n++) {
+        both.send(
+                new ProducerRecord<>("slow_clock", n, now - 600_000L * n, "1", "{\"n\":" + n + "}"))
+            .get();
+      }
+      both.commitTransaction();
+    }
+    acceptTie(feed);
+  }
+
+  @Test
+  void soDoesAnOldRecordThatIsReadLastWhichLosesOnceThatIsAccepted(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "lagging", 2, PLAIN, UPSERT);
     long earlier = System.currentTimeMillis() - 1;
     try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "lags"))) {
@@ -190,6 +209,7 @@ class GrowthTest {
       rig.awaitRows("SELECT count(*) FROM lagging", "2");
       slow.commitTransaction();
     }
+    acceptTie(feed);
     assertThat(feed.rows()).containsExactly("1|2", "3|2", "4|1");
     assertThat(rig.sql("SELECT key FROM lagging_rejects ORDER BY 1"))
         .containsExactly("1", "2", "3");
@@ -203,10 +223,7 @@ class GrowthTest {
     assertThat(feed.rows()).containsExactly("1|2");
     Thread.sleep(3000);
     rig.producer.send(new ProducerRecord<>("surfaced", 1, earlier, "1", "{\"n\":1}")).get();
-    // A reader that has not looked since the first was saved goes by the timestamps.
-    rig.awaitRows(
-        "SELECT count(*) > 0 OR EXISTS (SELECT 1 FROM surfaced_rejects) FROM dunlin.sources WHERE name = 'surfaced' AND state = 'stalled'",
-        "t");
+    acceptTie(feed);
   }
 
   @Test
@@ -249,6 +266,15 @@ class GrowthTest {
     rig.send("unordered", 0, "7", "{'n':5}");
     rig.sql("ALTER SOURCE unordered SET (accept_partitions = '2')");
     assertThat(feed.rows()).containsExactly("1|1", "7|5");
+  }
+
+  private static void acceptTie(Feed feed) throws Exception {
+    feed.rig()
+        .awaitRows(
+            "SELECT DISTINCT state FROM dunlin.sources WHERE name = '%s' AND state = 'stalled' AND last_error LIKE '%%two partitions%%'"
+                .formatted(feed.name()),
+            "stalled");
+    feed.rig().sql("ALTER SOURCE %s SET (accept_partitions = '2')".formatted(feed.name()));
   }
 
   private static Feed follow(Rig rig, String topic) throws Exception {

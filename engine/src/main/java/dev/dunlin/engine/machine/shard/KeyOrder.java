@@ -7,7 +7,9 @@ import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.engine.machine.shard.RecordPair.Doubt;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Layout;
@@ -28,28 +30,22 @@ import java.util.stream.IntStream;
  * Orders the records of one source that have the same key and come from different partitions.
  * Partitions are read side by side, so the older record may arrive last.
  *
- * <p>It stores an <em>entry</em> for each key's last record. A record that reached Kafka after that
- * one was saved is the newer. Otherwise their Kafka timestamps decide, and an older record is left
- * out, for the reader to list. Equal timestamps are a <em>tie</em>, for which it stalls. So is an
- * earlier timestamp on a record that only seems to have come later. An entry is dropped once every
- * record that was in Kafka when it was saved has been saved too.
- *
- * <p>A record that came while its partition had no reader is a tie whatever its timestamp, since a
- * reader might have seen another order. So is a database's event whose revision contradicts its
- * timestamp, since a key that is used again may start at any revision.
+ * <p>It stores an <em>entry</em> for each key's last record, and {@link RecordPair} compares the
+ * next one with that. Two records that differ, and that nothing orders, are a <em>tie</em>, for
+ * which the reader stalls. A record that is left out is kept for the reader to list. An entry is
+ * dropped once every record that was in Kafka when it was saved has been saved too.
  */
 final class KeyOrder {
-  // An entry's columns, after those of its key. The digest is of the row's values.
+  // An entry's columns, after those of its key.
   private static final int PARTITION = 0;
   private static final int TIMESTAMP = 1;
   private static final int SAVED_VERSION = 2;
   private static final int REVISION = 3;
   private static final int DIGEST = 4;
-  private static final int IS_TIE = 5;
+  private static final int DOUBT = 5;
   private static final int FIELD_COUNT = 6;
 
-  private static final long NO_REVISION = Long.MIN_VALUE;
-  private static final long DELETED = 0;
+  private static final List<Doubt> DOUBTS = List.of(Doubt.values());
   private static final int NONE = -1;
 
   private final Relation.Table table;
@@ -78,7 +74,8 @@ final class KeyOrder {
   }
 
   /** Takes a stamped piece, and gives the shard's own rows but for the outdated ones. */
-  Mutation.Sourced sift(Mutation.Sourced whole, LongPredicate holds, long epoch, long version) {
+  Mutation.Sourced sift(
+      Mutation.Sourced whole, LongPredicate holds, long epoch, long version, Level level) {
     long settled = whole.settledVersion().orElseThrow();
     if (settled >= entries.discardedBefore()) {
       entries.discardBefore(epoch, settled + 1);
@@ -99,13 +96,8 @@ final class KeyOrder {
     int[] newest = new int[all.size()];
     Arrays.setAll(newest, entry -> entry < storedCount ? entry : NONE);
     BitSet outdated = new BitSet();
-    long[] revisions = values(all, REVISION);
-    long[] timestamps = values(all, TIMESTAMP);
-    long[] partitions = values(all, PARTITION);
-    long[] savedVersions = values(all, SAVED_VERSION);
-    long[] digests = values(all, DIGEST);
-    long[] isTie = values(all, IS_TIE);
-    boolean isOrdered = piece.beatsTombstones();
+    long[][] fields = new long[FIELD_COUNT][];
+    Arrays.setAll(fields, field -> values(all, field));
     long[] appendedAfter = piece.appendedAfterVersions();
     for (int row = 0; row < rows.size(); row++) {
       int entry = storedCount + row;
@@ -114,42 +106,20 @@ final class KeyOrder {
         newest[first[entry]] = entry;
         continue;
       }
-      boolean hasMoved = partitions[entry] != partitions[last];
-      int byTime = Long.compare(timestamps[entry], timestamps[last]);
-      boolean hasRevisions = Math.min(revisions[entry], revisions[last]) != NO_REVISION;
-      boolean mayStartAgain = isOrdered && (!hasMoved || digests[last] == DELETED);
-      if (hasRevisions && revisions[entry] != revisions[last] && !mayStartAgain) {
-        // The table itself keeps the higher revision, which is wrong if the key was used again.
-        boolean isHigher = revisions[entry] > revisions[last];
-        boolean isInDoubt = isOrdered && (isTie[last] != 0 || (isHigher ? byTime < 0 : byTime > 0));
-        isTie[entry] = isInDoubt ? 1 : 0;
-        newest[first[entry]] = isHigher || isInDoubt ? entry : last;
-        continue;
-      }
-      long stamp = Math.abs(appendedAfter[row]);
-      boolean seemsLater = (stamp & ~Mutation.Sourced.UNWATCHED) >= savedVersions[last];
-      boolean mayBeOlder = hasMoved && (appendedAfter[row] < 0 || !seemsLater);
-      boolean revisionsDecide =
-          piece.winsTies()
-              || (hasRevisions && (digests[entry] == DELETED || digests[last] == DELETED));
-      boolean isUnwatched = stamp >= Mutation.Sourced.UNWATCHED && !seemsLater && !revisionsDecide;
-      boolean isOutdated = mayBeOlder && !seemsLater && byTime < 0;
-      boolean staysTied = isTie[last] != 0 && (byTime == 0 || isOrdered || isUnwatched);
-      boolean isInDoubt =
-          mayBeOlder
-              && digests[entry] != digests[last]
-              && (isUnwatched || (byTime <= 0 && !isOutdated));
-      if (isOutdated) {
-        outdated.set(row);
-        if (!isInDoubt) {
+      RecordPair.Verdict verdict =
+          new RecordPair(entryAt(fields, last), entryAt(fields, entry), appendedAfter[row], piece)
+              .judge(level);
+      outdated.set(row, verdict.leavesOut());
+      if (verdict.keepsLast()) {
+        if (verdict.doubt() == Doubt.NONE) {
           continue;
         }
-        // The other record keeps the key, so the tie is a copy of its entry.
-        for (long[] field : List.of(partitions, timestamps, revisions, digests)) {
-          field[entry] = field[last];
+        // The doubt goes on a copy of its entry, which has this version.
+        for (int field : new int[] {PARTITION, TIMESTAMP, REVISION, DIGEST}) {
+          fields[field][entry] = fields[field][last];
         }
       }
-      isTie[entry] = staysTied || isInDoubt ? 1 : 0;
+      fields[DOUBT][entry] = DOUBTS.indexOf(verdict.doubt());
       newest[first[entry]] = entry;
     }
 
@@ -223,9 +193,19 @@ final class KeyOrder {
   }
 
   private void add(Batch changes, long epoch) {
-    long[] isTie = values(changes, IS_TIE);
+    long[] doubts = values(changes, DOUBT);
     entries.add(epoch, changes);
-    ties.add(epoch, changes.where(entry -> isTie[entry] != 0));
+    ties.add(epoch, changes.where(entry -> DOUBTS.get((int) doubts[entry]) == Doubt.TIE));
+  }
+
+  private static RecordPair.Entry entryAt(long[][] fields, int at) {
+    return new RecordPair.Entry(
+        fields[PARTITION][at],
+        fields[TIMESTAMP][at],
+        fields[SAVED_VERSION][at],
+        fields[REVISION][at],
+        fields[DIGEST][at],
+        DOUBTS.get((int) fields[DOUBT][at]));
   }
 
   private Batch entriesOf(Mutation.Sourced piece, long version) {
@@ -244,8 +224,8 @@ final class KeyOrder {
       fields[REVISION][row] =
           hasRevisions && rows.column(revision.getAsInt()).cell(row) instanceof Long given
               ? given
-              : NO_REVISION;
-      fields[DIGEST][row] = rows.weights()[row] < 0 ? DELETED : digests[row];
+              : RecordPair.NO_REVISION;
+      fields[DIGEST][row] = rows.weights()[row] < 0 ? RecordPair.DELETED : digests[row];
     }
     List<Column> columns = Arrays.stream(fields).<Column>map(LongColumn::new).toList();
     return Batch.inserts(Lists.concat(rows.columns(table.primaryKey()), columns), rows.size());

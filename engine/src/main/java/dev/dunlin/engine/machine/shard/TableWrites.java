@@ -360,7 +360,8 @@ final class TableWrites {
                         sourced.unguarded(),
                         table.definition(),
                         epoch,
-                        catalog.numbering().versionOf(epoch))),
+                        catalog.numbering().versionOf(epoch),
+                        catalog.level())),
                 tables.clockMicros()),
             write.table(),
             epoch);

@@ -162,11 +162,13 @@ final class Tables {
   }
 
   /** Takes a source's piece, and gives the rows that are neither repeats nor outdated. */
-  Mutation.Sourced sift(Mutation.Sourced piece, Relation.Table table, long epoch, long version) {
+  Mutation.Sourced sift(
+      Mutation.Sourced piece, Relation.Table table, long epoch, long version, Level level) {
     Mutation.Sourced fresh = restoredPlaces.sift(sourcePlaces.sift(piece), table.primaryKey());
     return fresh.settledVersion().isEmpty()
         ? fresh
-        : new KeyOrder(piece.source(), table, state).sift(fresh, shard::holds, epoch, version);
+        : new KeyOrder(piece.source(), table, state)
+            .sift(fresh, shard::holds, epoch, version, level);
   }
 
   void loadKeyOrder(Batch rows, Relation.Table table, long epoch) {

@@ -1,6 +1,6 @@
 package dev.dunlin.engine.machine.shard;
 
-import static dev.dunlin.plan.Mutation.Sourced.UNWATCHED;
+import static dev.dunlin.engine.machine.shard.RecordPair.UNWATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
@@ -9,15 +9,18 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +37,7 @@ class KeyOrderTest {
 
   private final SavedTree saved = new SavedTree();
   private Relation.Table table = TABLE;
+  private Level level = Level.NEWEST;
   private long version;
   private long settledVersion;
 
@@ -79,7 +83,8 @@ class KeyOrderTest {
   }
 
   @Test
-  void aTieLastsUntilTheKeyHasALaterRecord() {
+  void atLevel8ATieLastsUntilTheKeyHasALaterTimestamp() {
+    level = Level.V8;
     assertThat(isTaken(0, 500, 0)).isTrue();
     assertThat(isTaken(1, 500, 0)).isTrue();
     assertThat(order().anyTie().getFirst().row(0)).containsExactly(7L, 1L, 500L);
@@ -93,14 +98,17 @@ class KeyOrderTest {
     assertThat(isTaken(0, 600, 0)).isTrue();
     settledVersion = 1;
     assertThat(isTaken(1, 400, 0)).isFalse();
-    settledVersion = 2;
+    // The tie has the version of the record that was left out.
+    settledVersion = 3;
     assertThat(isTaken(1, 400, 0)).isTrue();
+    assertThat(order().anyTie()).isEmpty();
     assertThat(isTaken(0, 300, 0)).isFalse();
   }
 
   @ParameterizedTest
   @ValueSource(longs = {400, 600})
-  void aRecordThatCameWithNoReaderIsATieUnlessTheOtherWasSavedBefore(long timestamp) {
+  void atLevel8ARecordThatCameWithNoReaderIsATieUnlessTheOtherWasSavedBefore(long timestamp) {
+    level = Level.V8;
     assertThat(isTaken(1, 100, 0)).isTrue();
     assertThat(isTaken(0, 500, -(UNWATCHED | version))).isTrue();
     assertThat(order().anyTie()).isEmpty();
@@ -113,13 +121,82 @@ class KeyOrderTest {
   }
 
   @Test
-  void onlyADatabasesLaterEventMayBeatTheTombstoneOfAnotherPartition() {
+  void atLevel8OnlyADatabasesLaterEventMayBeatTheTombstoneOfAnotherPartition() {
+    level = Level.V8;
     assertThat(isEventTaken(-1, 5, 1, 500)).isTrue();
     assertThat(isEventTaken(1, 4, 0, 400)).isFalse();
     assertThat(isEventTaken(1, 1, 2, 600)).isTrue();
     assertThat(order().anyTie()).isEmpty();
     assertThat(isEventTaken(1, 5, 0, 450)).isTrue();
     assertThat(order().anyTie()).as("an older row with a higher revision").hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 500, 600})
+  void noTimestampOrdersTwoPartitionsAndOnlyALaterRecordEndsTheTie(long timestamp) {
+    assertThat(isTaken(0, 500, 0)).isTrue();
+    assertThat(isTaken(1, timestamp, 0)).isEqualTo(timestamp >= 500);
+    assertThat(order().anyTie()).hasSize(1);
+    assertThat(isTaken(1, 700, 1)).isTrue();
+    assertThat(order().anyTie()).hasSize(1);
+    assertThat(isTaken(1, 100, version)).isTrue();
+    assertThat(order().anyTie()).isEmpty();
+  }
+
+  @Test
+  void aDatabasesRevisionsOrderItsRowsButNotAcrossADelete() {
+    assertThat(isEventTaken(1, 4, 0, 500)).isTrue();
+    assertThat(isEventTaken(1, 5, 1, 501)).isTrue();
+    assertThat(isEventTaken(1, 6, 1, 502)).isTrue();
+    assertThat(order().anyTie()).isEmpty();
+    assertThat(isEventTaken(-1, 6, 1, 503)).isTrue();
+    assertThat(order().anyTie()).as("the first row may be of the key's next use").hasSize(1);
+  }
+
+  /** Each key's records go to any partitions with any timestamps, and are read in any order. */
+  @Test
+  void everyKeyEndsWithItsLastValueOrIsTied() {
+    int untied = 0;
+    for (int seed = 0; seed < 2_000; seed++) {
+      Random random = new Random(seed);
+      KeyOrder order = new KeyOrder(seed, TABLE, saved.tree());
+      List<List<long[]>> unread = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      long sent = -1;
+      long stored = -1;
+      for (int left = 4; left > 0 || unread.stream().anyMatch(some -> !some.isEmpty()); ) {
+        long partition = random.nextInt(unread.size());
+        List<long[]> records = unread.get((int) partition);
+        if (left > 0 && random.nextInt(3) == 0) {
+          left--;
+          sent = random.nextInt(3);
+          records.add(new long[] {sent, random.nextInt(3), version - random.nextInt(2)});
+        } else if (!records.isEmpty()) {
+          long[] record = records.removeFirst();
+          version++;
+          Batch rows =
+              new BatchBuilder(Collections.nCopies(6, Type.BIGINT), 1)
+                  .add(
+                      record[0] == 0 ? -1 : 1,
+                      7L,
+                      record[0],
+                      partition,
+                      version,
+                      record[1],
+                      record[2])
+                  .build();
+          Mutation.Sourced piece =
+              new Mutation.Sourced(rows, seed, true, false, false, OptionalLong.of(0));
+          if (!order.sift(piece, _ -> true, version, version, level).rows().isEmpty()) {
+            stored = record[0];
+          }
+        }
+      }
+      if (order.anyTie().isEmpty()) {
+        untied++;
+        assertThat(stored).as("seed " + seed).isEqualTo(sent);
+      }
+    }
+    assertThat(untied).isPositive();
   }
 
   private boolean isEventTaken(long weight, long revision, long partition, long timestamp) {
@@ -140,7 +217,7 @@ class KeyOrderTest {
     Mutation.Sourced piece =
         new Mutation.Sourced(
             rows.build(), 1, true, false, false, OptionalLong.of(settledVersion), beatsTombstones);
-    boolean isTaken = !order().sift(piece, _ -> true, version, version).rows().isEmpty();
+    boolean isTaken = !order().sift(piece, _ -> true, version, version, level).rows().isEmpty();
     var _ = saved.reopenAt(version);
     return isTaken;
   }

@@ -1,7 +1,10 @@
 package dev.dunlin.connect.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -10,18 +13,21 @@ import java.util.stream.Stream;
 
 /**
  * Holds back a partition that was added to the topic. Keys move to it from the older ones, so their
- * earlier records there must be saved first: all that those had when its first record was seen.
+ * earlier records there must be saved first: all that those had when its first record was seen. Its
+ * records then count as later than those. A key that goes back, or moves later, has no such proof.
  */
 final class NewPartitions {
   private final Shift shift;
   private final Topic topic;
+  private final PartitionEnds ends;
 
   /** The offsets that each waits for, once it has a record. */
   private final Map<Integer, Optional<Map<Integer, Long>>> held = new TreeMap<>();
 
-  NewPartitions(Shift shift, Topic topic, Relation.Table table) {
+  NewPartitions(Shift shift, Topic topic, PartitionEnds ends, Relation.Table table) {
     this.shift = shift;
     this.topic = topic;
+    this.ends = ends;
     Set<Integer> first = Offsets.startsOf(shift.connector).keySet();
     for (int part : shift.parts) {
       if (table.key().isPresent() && !first.contains(part) && shift.position(part) == 0) {
@@ -45,7 +51,10 @@ final class NewPartitions {
         .orElse(1);
   }
 
+  /** For a source whose records are saved in the order of their database's transactions. */
   void release() {
+    held.keySet()
+        .forEach(part -> ends.arrivalsOf(part).placeAfter(RecordArrivals.AFTER_ALL_VERSIONS));
     held.clear();
   }
 
@@ -53,12 +62,17 @@ final class NewPartitions {
     return held.containsKey(part);
   }
 
-  /** {@code ends} are those of the shift's partitions. */
-  void review(Map<Integer, Long> ends) {
+  void review() {
     held.replaceAll((part, awaited) ->
-        awaited.isEmpty() && ends.getOrDefault(part, 0L) > 0
+        awaited.isEmpty() && ends.readable().getOrDefault(part, 0L) > 0
             ? Optional.of(topic.ends(part))
             : awaited);
-    held.values().removeIf(awaited -> awaited.filter(shift::hasSaved).isPresent());
+    for (int part : List.copyOf(held.keySet())) {
+      if (requireNonNull(held.get(part)).filter(shift::hasSaved).isPresent()) {
+        held.remove(part);
+        // A read's version holds all that is saved, which this node's last one may not.
+        ends.arrivalsOf(part).placeAfter(shift.answer(Progress.ALL).version());
+      }
+    }
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 
@@ -29,13 +28,7 @@ final class PartitionEnds {
   PartitionEnds(Shift shift, Topic topic) {
     this.shift = shift;
     this.topic = topic;
-    // One connector stamps all its events, and keys move to an added partition in a known order.
-    Set<Integer> unordered =
-        shift.connector.format().equals("debezium")
-            ? Set.of()
-            : Offsets.startsOf(shift.connector).keySet();
-    shift.parts.forEach(part ->
-        arrivals.put(part, new RecordArrivals(shift.pastEnds(part), unordered.contains(part))));
+    shift.parts.forEach(part -> arrivals.put(part, new RecordArrivals(shift.pastEnds(part))));
   }
 
   RecordArrivals arrivalsOf(int part) {
@@ -58,9 +51,6 @@ final class PartitionEnds {
             known != null && known.offset() == offset
                 ? known
                 : new Open(offset, Shift.nowMillis()));
-      }
-      if (obstacle(part, offset).isPresent()) {
-        arrivalsOf(part).noteStall(offset);
       }
     });
   }

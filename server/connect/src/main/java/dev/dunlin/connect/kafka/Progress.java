@@ -42,6 +42,8 @@ public record Progress(
     @Nullable String pastEnds) {
   private static final Relation.Table TABLE = ConnectorTables.PROGRESS;
 
+  static final Query ALL = new Query(TABLE.scan(), TABLE.fields(), List.of(), 0, Long.MAX_VALUE);
+
   /** The stored position never falls, so it has the rewinds above these bits. */
   private static final int POSITION_BITS = 52;
 
@@ -69,7 +71,7 @@ public record Progress(
 
   public static CompletableFuture<List<Progress>> readAll(Database database) {
     return database
-        .read(new Query(TABLE.scan(), TABLE.fields(), List.of(), 0, Long.MAX_VALUE), 0, false)
+        .read(ALL, 0, false)
         .thenApply(answer ->
             IntStream.range(0, answer.rows().size())
                 .mapToObj(row -> of(answer.rows().row(row)))

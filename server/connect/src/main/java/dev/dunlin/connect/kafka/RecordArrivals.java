@@ -1,6 +1,5 @@
 package dev.dunlin.connect.kafka;
 
-import dev.dunlin.plan.Mutation;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -25,36 +24,27 @@ final class RecordArrivals {
 
   private static final int SAVED_ENDS_MAX = 16;
 
-  // With a longer gap between the looks of two readers, or of one, the partition had no reader.
-  static final long HANDOVER_MILLIS_MAX = 2_000;
-  private static final long GAP_MILLIS_MAX = 10_000;
+  /** Later than any version, and below the bits that format 8 used in a stamp. */
+  static final long AFTER_ALL_VERSIONS = 1L << 61;
 
-  private record Look(long version, long clockMillis, boolean precedesGap) {
-    Look beforeGap() {
-      return new Look(version, clockMillis, true);
-    }
-  }
+  private record Look(long version, long clockMillis) {}
 
   /** For each end that the partition has had, the last look that found it. */
   private final NavigableMap<Long, Look> past = new ConcurrentSkipListMap<>();
 
-  private final boolean marksGaps;
-  private long gapMillisMax = HANDOVER_MILLIS_MAX;
-
   /** {@code saved} is an earlier reader's {@link #textFrom}. */
-  RecordArrivals(@Nullable String saved, boolean marksGaps) {
-    this.marksGaps = marksGaps;
+  RecordArrivals(@Nullable String saved) {
     if (saved != null && !saved.isEmpty()) {
       for (String end : saved.split(",", -1)) {
         long[] numbers = Stream.of(end.split(":", -1)).mapToLong(Long::parseLong).toArray();
-        past.put(numbers[0], new Look(numbers[1], numbers[2], numbers.length > 3));
+        past.put(numbers[0], new Look(numbers[1], numbers[2]));
       }
     }
   }
 
   /**
    * The ends that tell when the records from an offset on came, for the next reader. Each is an
-   * offset, a version, a time, and a 1 if a gap follows it.
+   * offset, a version and a time.
    */
   String textFrom(long offset) {
     return past
@@ -63,47 +53,32 @@ final class RecordArrivals {
         .stream()
         .limit(SAVED_ENDS_MAX)
         .map(end ->
-            end.getKey()
-                + ":"
-                + end.getValue().version()
-                + ":"
-                + end.getValue().clockMillis()
-                + (end.getValue().precedesGap() ? ":1" : ""))
+            end.getKey() + ":" + end.getValue().version() + ":" + end.getValue().clockMillis())
         .collect(Collectors.joining(","));
   }
 
   /**
-   * A {@link #textFrom} for a reader that has stalled. Its tries still look at the partition, but
-   * save nothing, so its unsaved records and all up to its next look count as in a gap.
+   * All the records count as having come after this version, unless their timestamps say otherwise.
    */
-  static String textAfterStall(String saved) {
-    RecordArrivals arrivals = new RecordArrivals(saved, true);
-    arrivals.noteStall(0);
-    return arrivals.textFrom(0);
-  }
-
-  /** The records from this offset on, and all up to the next look, count as in a gap. */
-  void noteStall(long offset) {
-    past.tailMap(Objects.requireNonNullElse(past.floorKey(offset), offset), true)
-        .replaceAll((_, look) -> look.beforeGap());
+  void placeAfter(long version) {
+    past.putIfAbsent(0L, new Look(0, 0));
+    past.replaceAll((_, look) -> new Look(Math.max(look.version(), version), 0));
   }
 
   /** The partition had this end after this version was finished. */
   void note(long end, long version, long clockMillis) {
     Map.Entry<Long, Look> last = past.floorEntry(end);
-    if (last != null && clockMillis - last.getValue().clockMillis() > gapMillisMax) {
-      past.put(last.getKey(), last.getValue().beforeGap());
-    }
-    gapMillisMax = GAP_MILLIS_MAX;
-    past.put(end, new Look(version, clockMillis, false));
+    // A look must not undo placeAfter.
+    boolean isPlaced = last != null && last.getValue().version() > version;
+    past.put(end, isPlaced ? last.getValue() : new Look(version, clockMillis));
     if (past.size() > PAST_ENDS_MAX) {
-      past.pollFirstEntry();
+      // The first then stands for the second too.
+      past.remove(past.higherKey(past.firstKey()));
     }
   }
 
   /**
-   * A version that was finished before Kafka had a record, or 0. It has {@link
-   * Mutation.Sourced#UNWATCHED} if the record came in a gap. It is negated if the record is so
+   * A version that was finished before Kafka had a record, or 0. It is negated if the record is so
    * recent that Kafka may have been hiding it then.
    */
   long appendedAfterVersion(long offset, long timestampMillis) {
@@ -112,8 +87,8 @@ final class RecordArrivals {
       return 0;
     }
     Look look = end.getValue();
-    long version =
-        look.version() | (marksGaps && look.precedesGap() ? Mutation.Sourced.UNWATCHED : 0);
-    return look.clockMillis() - timestampMillis < HIDDEN_MILLIS_MAX ? -version : version;
+    return look.clockMillis() - timestampMillis < HIDDEN_MILLIS_MAX
+        ? -look.version()
+        : look.version();
   }
 }

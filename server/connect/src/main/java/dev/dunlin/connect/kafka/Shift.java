@@ -500,13 +500,6 @@ final class Shift implements ReaderHost, SinkHost {
         Math.max(
             nextPauseMillisMin, Math.clamp(2 * pauseMillis, PAUSE_MILLIS_MIN, PAUSE_MILLIS_MAX));
     nextPauseMillisMin = 0;
-    // The pauses double, so the stall has lasted about as long as the next one.
-    if (pauseMillis >= RecordArrivals.HANDOVER_MILLIS_MAX) {
-      progress.replaceAll((_, row) ->
-          row.pastEnds() == null
-              ? row
-              : row.withPastEnds(RecordArrivals.textAfterStall(row.pastEnds())));
-    }
     reportWaiting(cause);
   }
 

@@ -91,7 +91,7 @@ final class SourceReader {
               Math.max(start, shift.position(part)), shift.lastRecord(part), shift.exposure(part)));
     }
     seek();
-    newPartitions = new NewPartitions(shift, topic, writes.table());
+    newPartitions = new NewPartitions(shift, topic, ends, writes.table());
     backlog = new BacklogBarrier(shift);
     movedKeys = new MovedKeys(source, writes.table());
     order = new PartitionOrder(shift, topic, writes.table());
@@ -471,7 +471,7 @@ final class SourceReader {
                       Offsets.alterStatement(source, Option.START_OFFSETS, Offsets.text(starts))));
     }
     backlog.review();
-    newPartitions.review(ends.readable());
+    newPartitions.review();
     compaction.sawEnds(ends.readable());
   }
 

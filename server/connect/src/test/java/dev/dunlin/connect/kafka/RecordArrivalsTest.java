@@ -1,49 +1,39 @@
 package dev.dunlin.connect.kafka;
 
-import static dev.dunlin.plan.Mutation.Sourced.UNWATCHED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RecordArrivalsTest {
   @Test
-  void everyLaterReaderKnowsWhichRecordsCameWhileThereWasNone() {
-    RecordArrivals first = new RecordArrivals(null, true);
-    first.note(0, 10, 100_000);
+  void theNextReaderKnowsAfterWhichVersionEachRecordCame() {
+    RecordArrivals first = new RecordArrivals("0:10:100000:1");
     first.note(1, 11, 105_000);
-    RecordArrivals second = new RecordArrivals(first.textFrom(0), true);
-    second.note(2, 12, 110_000);
-    // Nothing came in this gap.
-    second.note(2, 13, 200_000);
-    second.note(3, 14, 201_000);
-    RecordArrivals third = new RecordArrivals(second.textFrom(0), true);
-    assertThat(LongStream.range(0, 3).map(offset -> third.appendedAfterVersion(offset, 0)))
-        .containsExactly(10L, UNWATCHED | 11, 13L);
+    first.note(1, 12, 106_000);
+    RecordArrivals second = new RecordArrivals(first.textFrom(0));
+    second.note(3, 13, 200_000);
+    assertThat(versions(second, 4)).containsExactly(10L, 12L, 12L, 13L);
+    assertThat(second.appendedAfterVersion(3, 199_000))
+        .as("it may have been hidden")
+        .isEqualTo(-13);
   }
 
   @Test
-  void soAreThoseBehindAnOpenTransactionButNotThoseBeforeIt() {
-    RecordArrivals arrivals = new RecordArrivals(null, true);
-    arrivals.note(0, 10, 100_000);
-    arrivals.note(1, 11, 101_000);
-    arrivals.note(2, 12, 102_000);
-    arrivals.noteStall(1);
-    assertThat(LongStream.range(0, 3).map(offset -> arrivals.appendedAfterVersion(offset, 0)))
-        .containsExactly(10L, UNWATCHED | 11, UNWATCHED | 12);
+  void anAddedPartitionsRecordsStayBehindItsBarrierHoweverLongItsReaderLags() {
+    RecordArrivals first = new RecordArrivals(null);
+    first.note(2, 10, 100_000);
+    first.placeAfter(20);
+    first.note(3, 19, 101_000);
+    LongStream.range(4, 1000).forEach(end -> first.note(end, 20 + end, 102_000));
+    assertThat(versions(new RecordArrivals(first.textFrom(0)), 4)).containsOnly(-20L);
+    assertThat(first.appendedAfterVersion(999, 0)).isEqualTo(1019);
   }
 
-  @Test
-  void recordsThatWaitOrComeInAStallAreInAGapThoughEachTryLooks() {
-    RecordArrivals first = new RecordArrivals(null, true);
-    first.note(0, 10, 100_000);
-    first.note(1, 11, 101_000);
-    String saved = RecordArrivals.textAfterStall(first.textFrom(0));
-    RecordArrivals second = new RecordArrivals(saved, true);
-    second.note(2, 12, 102_000);
-    second.note(3, 13, 103_000);
-    assertThat(LongStream.range(0, 3).map(offset -> second.appendedAfterVersion(offset, 0)))
-        .containsExactly(UNWATCHED | 10, UNWATCHED | 11, 12L);
-    assertThat(new RecordArrivals(saved, false).appendedAfterVersion(0, 0)).isEqualTo(10);
+  private static List<Long> versions(RecordArrivals arrivals, int count) {
+    return LongStream.range(0, count)
+        .mapToObj(offset -> arrivals.appendedAfterVersion(offset, 0))
+        .toList();
   }
 }
