@@ -27,3 +27,7 @@ A write is now noted where that release noted it, as its rows reach the workspac
 
 The repeat does not get its first answers, and `old_commit_loses_its_answer` shows it. The shards of that release remember how many rows a commit wrote, and not the rows, which later writes may have changed.
 A write that the repeat undoes is answered from today's rows, as its reads are.
+
+## From format 9 on
+
+A transaction under a key that format 5 has registered is refused with `72000` at its first write, and nothing of it runs. `Format5Transaction` and its tests are gone: see [old retries](../old-retries.md).

@@ -19,14 +19,25 @@ With no signature, a repeat whose `RETURNING` reads the time gets `40003`.
 
 **Cost.** About 256 KiB more at most for a named transaction's answers. A repeat with no signature that reads `current_date` gets `40003` even on the same day.
 
-## What is left
+## When the first try saved nothing
 
-If a lone write's first try takes the key and saves nothing, the retry stores its own time, but returns that of the first try: the known issue `retry_returns_an_unsaved_time`. This fix brought that.
-All tries get the same answer. Before, that retry was right, and every repeat of every such write was wrong. Binding the whole retry again with the first try's time would mend it, and was not tried.
+That fix brought three bugs, which two testers (models) showed.
 
-With no signature, only the time is noticed, and not another zone or setting: the known issue `repeat_of_a_long_returning_takes_the_new_zone`. That goes for a signature of over 4 KiB, one past a transaction's share, and a key from before format 8.
-A refusal of all these would also hit the usual repeat, whose settings are the same. A logged hash of the constants would tell them apart from format 8 on, and was not tried.
-By reading, a write that a retry has saved after a change of its `RETURNING`'s columns still returns each repeat's own time.
+- A lone write's first try took the key and saved nothing. The retry stored its own `now()`, and returned that of the first try.
+- After a widening in between, the logged `INT` expression overflowed on the retry's `BIGINT` row. The write was saved, and got `40003`.
+- With no room for the signature, only the time was noticed. A repeat in another zone returned other text.
 
-A second independent tester (a model) showed another face of the unsaved first try, `retry_computes_with_the_narrow_type`: after a widening, its `INT` expression overflows on the retry's `BIGINT` row. The write is saved, and gets `40003`. This fix brought that too.
-That tester also saw a transaction's repeat take one statement's parameter for another's, in folders of format 8 from before this fix. No release has written those.
+**Cause.** Any try may be the one that saves, and the tries were different statements.
+
+**Fix.** A lone write whose `RETURNING` computes anything logs all that its binder took from the session (`SessionValues`). A later try with other values is bound again with those, before it sends a row.
+It computes its own `RETURNING`, unless a column has been retyped since the write was saved: then the logged expressions hold.
+A signature that has no room leaves a hash of its expressions. With neither a signature nor an equal hash, a repeat that computes anything gets `40003`.
+
+| option | why not |
+|---|---|
+| Log the time, and only a hash of the settings | A retry in another zone could still save rows that disagree with the logged answer, or would have to be refused |
+| Bind every retry with the first try's values | A write that returns only stored columns is right as it is, and would store an old time for no gain |
+
+**Tests.** `FailedRepeatsTest.aRetryReturnsWhatItHasSaved` and `aReturningThatIsTooLongToLogGivesNoNewValue`.
+
+**Cost.** Such a write's key holds a zone's name and each value that it read. A retry in a new session is bound twice, and registers twice. A key of format 8 has no values, so its retries go by the signature as before.

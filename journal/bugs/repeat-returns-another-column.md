@@ -15,3 +15,7 @@ A hash of the whole expressions would not do, since `now()` is a constant in the
 
 **Later.** Such a repeat now [gets its first answer](repeat-loses-its-answer-to-a-migration.md). A name from before format 8 has no digest. Its repeat gets `40003` if a function of its `RETURNING` is newer than the write, or if a column that it returns has a name that was once another's, and any table has been altered since.
 Format 7 did not date its migrations, so that change may in truth be older than the write. `FailedRepeatsTest.oneFromFormat7ReturnsNoOtherColumn` failed before.
+
+## From format 9 on
+
+A repeat that returns rows under a key from before format 8 always gets `40003`, which says that it is saved. The guesses from the catalog are gone: see [old retries](../old-retries.md).

@@ -23,3 +23,7 @@ So if they did so between a write and the backup, the write's repeat returns the
 The only other choice is the first fix.
 
 [Some repeats of format 8](restored-repeat-returns-nulls.md) are told that they are saved, and lack their rows.
+
+## From format 9 on
+
+A repeat that returns rows under a key from before format 8 always gets `40003`, which says that it is saved. The guesses from the catalog are gone: see [old retries](../old-retries.md).

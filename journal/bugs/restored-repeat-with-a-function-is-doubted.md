@@ -16,3 +16,7 @@
 
 Any other repeat still gets `40003`: the known issue `restored_function_is_doubted_after_a_drop`. That will be most of them in a cluster with some history.
 A backup does not say what a missing number was, or whether it went before the write. Trusting every restored function, as `5074c773` did, would give a wrong answer after a replace.
+
+## From format 9 on
+
+A repeat that returns rows under a key from before format 8 always gets `40003`, which says that it is saved. The guesses from the catalog are gone: see [old retries](../old-retries.md).

@@ -32,3 +32,7 @@ This holds for `upgrade_doubts_last_write` and `last_position_is_refused`. A wri
 
 The disks and the request are the same in both, so one answer must serve. A refusal costs the first a snapshot. Taking it leaves the second wrong for good.
 A plain cold start meets the same choice [only with copies of running nodes](../versions-that-skip.md#what-no-fix-can-reach), and takes the version. An earlier release skips no versions, so there any copy does it. After a salvage or a forced removal, the lost logs themselves may have had more of p.
+
+## From format 9 on
+
+A transaction under a key that format 5 has registered is refused with `72000` at its first write, and nothing of it runs. `Format5Transaction` and its tests are gone: see [old retries](../old-retries.md).

@@ -44,7 +44,8 @@ def run(cluster, restores):
         target = cluster.enter_context(Cluster(launcher, folder, cluster.port + 10))
         target.found(4)
         assert target.command("restore", "--connect", target.address(0), "--from", backup).returncode == 0
-    assert target.must(KEPT) == [(1,)]
+    assert target.ask(KEPT).error == "40003"
+    assert target.must("SELECT n FROM kept") == [(1,)]
     bad = wrong(target)
     expect(not bad, f"first answers, and those of their repeats: {bad}")
 

@@ -1,10 +1,9 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.machine.protocol.Question.OldUses;
 import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.Violations;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -62,7 +61,7 @@ final class Format4Names {
                   ask(name, result, use, sinceMillis);
                 }
               } else if (wasUsed(tags)) {
-                result.completeExceptionally(used(name.unscoped()));
+                result.completeExceptionally(Violations.usedBeforeUpgrade(name.unscoped()));
               } else {
                 if (tags.isEmpty()) {
                   noteNew(name);
@@ -100,14 +99,5 @@ final class Format4Names {
     if (newFrom.size() > PRODUCERS_MAX) {
       newFrom.pollFirstEntry();
     }
-  }
-
-  private static SqlException used(WriteId name) {
-    return new SqlException(
-            SqlState.VERSION_TOO_OLD,
-            "the name %s:%d may have been used before the upgrade, and this write was not applied now"
-                .formatted(name.producer(), name.sequence()))
-        .withDetail(
-            "That release kept too little to recognise a repeat. Look at the table for what the first write did, and give a new write a new name.");
   }
 }

@@ -37,7 +37,7 @@ final class Format7Test {
           Statement sql = connection.createStatement()) {
         checkAnswers(sql, ANSWERS);
         for (String schema : ScriptedFolders.SCHEMAS) {
-          ScriptedFolders.repeatNamedWrites(sql, schema);
+          ScriptedFolders.repeatNamedWrites(sql, schema, false);
         }
         checkAnswers(sql, ANSWERS);
       }

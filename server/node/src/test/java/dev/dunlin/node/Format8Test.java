@@ -44,7 +44,7 @@ final class Format8Test {
         (cluster, sql) -> {
           checkAnswers(sql, QUERY_VERSIONS);
           for (String schema : SCHEMAS) {
-            ScriptedFolders.repeatNamedWrites(sql, schema);
+            ScriptedFolders.repeatNamedWrites(sql, schema, true);
           }
           checkAnswers(sql, ANSWERS);
           for (String schema : SCHEMAS) {

@@ -36,11 +36,16 @@ final class ScriptedFolders {
     assertThat(rows(sql, "TABLE total")).containsExactly("2997000");
   }
 
-  static void repeatNamedWrites(Statement sql, String schema) throws SQLException {
+  static void repeatNamedWrites(Statement sql, String schema, boolean keepsReturning)
+      throws SQLException {
     sql.execute("SET write_id = '%s:1'".formatted(schema));
-    assertThat(
-            rows(
-                sql, "INSERT INTO %s.cases (note) VALUES ('named') RETURNING id".formatted(schema)))
+    String insert = "INSERT INTO %s.cases (note) VALUES ('named') RETURNING id".formatted(schema);
+    if (keepsReturning) {
+      assertThat(rows(sql, insert)).containsExactly("103");
+    } else {
+      assertFails(sql, insert, "40003");
+    }
+    assertThat(rows(sql, "SELECT id FROM %s.cases WHERE note = 'named'".formatted(schema)))
         .containsExactly("103");
     sql.execute("BEGIN");
     sql.execute("SET write_id = '%s:2'".formatted(schema));

@@ -95,7 +95,7 @@ public interface BindContext {
   }
 
   /** The names that are looked up from now on are those of a write's RETURNING. */
-  default void beginReturning(boolean hasStar) {}
+  default void beginReturning() {}
 
   /** A number that no other statement has. One that is bound again keeps it. */
   default Optional<Long> statementToken() {

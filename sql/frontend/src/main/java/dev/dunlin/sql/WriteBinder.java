@@ -274,9 +274,7 @@ final class WriteBinder {
     if (node.items() == null) {
       return Optional.empty();
     }
-    binding
-        .context()
-        .beginReturning(node.items().item().stream().anyMatch(item -> item.expression() == null));
+    binding.context().beginReturning();
     Scope scope = Scope.EMPTY.with(Lists.concat(List.of(stored), joined));
     List<Named> outputs =
         Outputs.bind(node.items(), new ExpressionBinder(binding, scope, "RETURNING"));

@@ -161,6 +161,15 @@ public final class Violations {
         .withDetail("Subscribe again, and start from the new snapshot.");
   }
 
+  public static SqlException usedBeforeUpgrade(WriteId name) {
+    return new SqlException(
+            SqlState.VERSION_TOO_OLD,
+            "the name %s:%d may have been used before the upgrade, and this write was not applied now"
+                .formatted(name.producer(), name.sequence()))
+        .withDetail(
+            "That release kept too little to recognise a repeat. Look at the table for what the first write did, and give a new write a new name.");
+  }
+
   public static SqlException notKept() {
     return new SqlException(SqlState.VERSION_TOO_OLD, "that version is no longer kept");
   }

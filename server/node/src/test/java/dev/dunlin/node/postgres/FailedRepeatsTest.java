@@ -322,16 +322,84 @@ class FailedRepeatsTest {
     assertThat(rows(feed, insert)).containsExactly("x|7|900");
   }
 
-  @Test
-  void aReturningThatIsTooLongToLogGivesNoNewTime() throws SQLException {
-    String insert = "INSERT INTO t VALUES (1) RETURNING now(), '%s'".formatted("a".repeat(5000));
-    run(feed, name);
-    assertThat(rows(feed, insert)).hasSize(1);
-    assertThat(stateOf(feed, name + insert)).isEqualTo("40003");
+  /** Only a lone write is bound again with the values of its first try. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', now(), UTC, true",
+    "'', x::timestamptz::text, Europe/Paris, true",
+    "BEGIN;, x::timestamptz::text, UTC, true",
+    "BEGIN;, x::timestamptz::text, Europe/Paris, false",
+    "BEGIN;, current_setting('TimeZone'), Europe/Paris, false",
+    "BEGIN;, now(), UTC, false"
+  })
+  void aReturningThatIsTooLongToLogGivesNoNewValue(
+      String begin, String value, String laterZone, boolean isAnswered) throws SQLException {
+    String insert =
+        "INSERT INTO t VALUES (1, '2030-01-01 00:00Z') RETURNING %s, '%s'"
+            .formatted(value, "a".repeat(5000));
+    run(feed, "SET TimeZone = 'UTC'");
+    run(feed, begin + name);
+    List<String> first = rows(feed, insert);
+    run(feed, "COMMIT");
+    run(feed, "SET TimeZone = '%s'".formatted(laterZone));
+    run(feed, begin + name);
+    assertThat(SqlCluster.outcome(feed, insert)).isEqualTo(isAnswered ? first : List.of("40003"));
+  }
+
+  /** The first try takes the key and saves nothing, so the rows are those of a later one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          now()::text                      | x = now()::text                      | t
+          statement_timestamp()::text      | x = statement_timestamp()::text      | t
+          '2030-01-01'::timestamptz::text  | x = '2030-01-01'::timestamptz::text  | t
+          current_setting('TimeZone')      | x = current_setting('TimeZone')      | t
+          pg_backend_pid()::text           | x = pg_backend_pid()::text           | t
+          'a'                              | n * 1000                             | 3000001000
+          'a'                              | n * 1000, concat(repeat('a', 5000), x) > '' | 3000001000 t
+          """)
+  void aRetryReturnsWhatItHasSaved(String stored, String returned, String expected)
+      throws SQLException {
+    run(admin, "ALTER TABLE t ADD n INT, ADD note TEXT NOT NULL DEFAULT ''");
+    run(admin, "INSERT INTO t VALUES (1, '', 3000000)");
+    String write =
+        "INSERT INTO t VALUES (1, '', 1, NULL) ON CONFLICT (id) DO UPDATE SET x = %s, n = t.n + 1 RETURNING %s"
+            .formatted(stored, returned);
+    run(feed, "SET TimeZone = 'Asia/Tokyo'");
+    assertThat(stateOf(feed, name + write)).isEqualTo("23502");
+    run(admin, "ALTER TABLE t ALTER note DROP NOT NULL");
+    if (returned.startsWith("n ")) {
+      run(admin, "ALTER TABLE t ALTER n TYPE BIGINT");
+    }
+    for (String zone : List.of("Europe/Paris", "UTC")) {
+      try (Connection other = CLUSTER.connect(2, "&user=feed")) {
+        run(other, "SET TimeZone = '%s'".formatted(zone));
+        run(other, name);
+        assertThat(rows(other, write)).containsExactly(expected.replace(' ', '|'));
+      }
+    }
+    assertThat(rows(admin, "SELECT n FROM t")).containsExactly("3000001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN;"})
+  void aSavedWriteKeepsItsAnswerThroughWidenings(String begin) throws SQLException {
+    run(admin, "ALTER TABLE t ADD n INT, ADD amount NUMERIC(6, 2)");
+    String insert = "INSERT INTO t VALUES (1, '', 1, 1.25) RETURNING n + 1, amount * 2";
+    for (String change :
+        List.of("n TYPE BIGINT", "amount TYPE NUMERIC(18, 2)", "n DROP NOT NULL")) {
+      run(feed, begin + name);
+      assertThat(rows(feed, insert)).containsExactly("2|2.50");
+      run(feed, "COMMIT");
+      run(admin, "ALTER TABLE t ALTER " + change);
+    }
   }
 
   @Test
-  void oneFromFormat7ReturnsNoOtherColumn() throws Exception {
+  void oneFromFormat7ReturnsNoRows() throws Exception {
     Database upgraded =
         new ForwardingDatabase(CLUSTER.nodes().database(1)) {
           // Its request ended with its table's number.
@@ -345,14 +413,10 @@ class FailedRepeatsTest {
         };
     String insert = "INSERT INTO t (id, x) VALUES (1, 'a') RETURNING x";
     try (Connection db = OneSession.connect(new ClientServer(upgraded, upgraded.memory()))) {
-      for (String change :
-          List.of("ADD y TEXT DEFAULT 'z'", "DROP x; ALTER TABLE t RENAME y TO x")) {
-        run(db, name);
-        assertThat(rows(db, insert)).containsExactly("a");
-        run(admin, "ALTER TABLE t " + change);
-      }
       run(db, name);
-      assertThat(SqlCluster.outcome(db, insert)).containsExactly("40003");
+      assertThat(SqlCluster.error(() -> run(db, insert)).getMessage())
+          .startsWith("the write is saved");
+      assertThat(rows(db, "SELECT x FROM t")).containsExactly("a");
     }
   }
 

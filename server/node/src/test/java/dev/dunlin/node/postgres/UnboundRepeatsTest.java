@@ -195,15 +195,14 @@ class UnboundRepeatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "DELETE FROM nowhere",
-        "INSERT INTO kept TABLE nowhere",
-        "INSERT INTO kept VALUES (5); TABLE nowhere",
-        "UPDATE kept SET n = (SELECT id FROM staging)",
-        "UPDATE kept SET n = 1 / n"
-      })
-  void norIsOneThatFormat5HasSaved(String statements) throws Exception {
+  @CsvSource({
+    "DELETE FROM nowhere, 40003",
+    "INSERT INTO kept TABLE nowhere, 72000",
+    "INSERT INTO kept VALUES (5); COMMIT, 72000",
+    "UPDATE kept SET n = (SELECT id FROM staging), 72000",
+    "UPDATE kept SET n = 1 / n, 72000"
+  })
+  void norIsOneThatFormat5HasSaved(String statements, String refusal) throws Exception {
     // That left a fingerprint, no hash of rows and no refusals.
     Bytes description =
         new Bytes(WireWriter.encode(out -> out.writeBytes(new byte[16]).writeLong(0).writeInt(0)));
@@ -218,8 +217,9 @@ class UnboundRepeatsTest {
         };
     try (Connection repeat = OneSession.connect(new ClientServer(upgraded, upgraded.memory()))) {
       assertThat(stateOf(repeat, "BEGIN; SET write_id = 'till:1';" + statements))
-          .isEqualTo("40003");
+          .isEqualTo(refusal);
     }
+    assertThat(rows(db, "SELECT count(*) FROM kept WHERE n = 5")).containsExactly("0");
   }
 
   @Test

@@ -130,8 +130,6 @@ public sealed interface Command {
         // Binding may look at the session, such as at its last version.
         session.saveHeld();
       }
-      Supplier<Bound> binding = () -> bindNow(session, values);
-
       Bound first;
       try {
         first =
@@ -139,7 +137,7 @@ public sealed interface Command {
                 .lastInsert()
                 .flatMap(last ->
                     last.bindAgain(parsed, values).map(write -> new Bound(write, last.context())))
-                .orElseGet(() -> remember(session, binding.get()));
+                .orElseGet(() -> remember(session, bindNow(session, values, Optional.empty())));
       } catch (SqlException error) {
         return UnboundRepeat.inPlaceOf(error, session, parsed, values).portal(values, formats);
       }
@@ -153,7 +151,7 @@ public sealed interface Command {
                 session.versions().describeRequest(parsed.text(), values);
                 try {
                   return NamedDefinition.runOnce(
-                      session, statement, () -> run(session, values, first, binding, checkFields));
+                      session, statement, () -> run(session, values, first, checkFields));
                 } catch (SqlException error) {
                   throw FailedRepeat.of(error, session, parsed, statement);
                 }
@@ -165,9 +163,12 @@ public sealed interface Command {
                   && first.context().find(subscribe.relation().id()).isEmpty());
     }
 
-    private Bound bindNow(Session session, List<Expr.Literal> values) {
+    /** {@code atFirst} is present for a later try of a named write. */
+    private Bound bindNow(
+        Session session, List<Expr.Literal> values, Optional<SessionValues> atFirst) {
       Function<SessionContext, Bound> binding =
-          context -> new Bound(Binder.bind(parsed, context), context);
+          context ->
+              new Bound(Binder.bind(parsed, atFirst.map(context::with).orElse(context)), context);
       Bound bound = checked(session, values, binding);
       return bound.context().mustBeConfirmedFor(bound.statement()) && !bound.context().isConfirmed()
           ? checked(session, values, binding)
@@ -206,11 +207,10 @@ public sealed interface Command {
         Session session,
         List<Expr.Literal> values,
         Bound first,
-        Supplier<Bound> binding,
         Consumer<Optional<List<Field>>> checkFields)
         throws IOException {
       try (ViewPauses pauses = new ViewPauses(session)) {
-        return run(session, values, first, binding, checkFields, pauses);
+        return run(session, values, first, checkFields, pauses);
       }
     }
 
@@ -218,15 +218,15 @@ public sealed interface Command {
         Session session,
         List<Expr.Literal> values,
         Bound first,
-        Supplier<Bound> binding,
         Consumer<Optional<List<Field>>> checkFields,
         ViewPauses pauses)
         throws IOException {
       Bound bound = first;
+      Optional<SessionValues> atFirst = Optional.empty();
       for (int attempt = 0; ; attempt++) {
         if (bound.statement() instanceof Statement.Define define
             && pauses.awaitOthers(define.definition())) {
-          bound = binding.get();
+          bound = bindNow(session, values, atFirst);
         }
         Statement statement = bound.statement();
         if (statement instanceof Statement.Write) {
@@ -244,7 +244,10 @@ public sealed interface Command {
         // An error may then be an earlier statement's, whose rows a new try would leave out.
         boolean followsHeld = session.runner().holdsInserts();
         if (name.isPresent()) {
-          session.versions().noteSources(bound.context().returningSources());
+          session
+              .versions()
+              .noteBinding(
+                  bound.context().returningFunctionsHash(), Optional.of(bound.context().values()));
         }
         try {
           session.guardReadsWith(bound.context().readGuard());
@@ -258,6 +261,11 @@ public sealed interface Command {
             session.versions().saw(bound.context().newestDefinitionVersion());
           }
           return session.runner().run(statement).withFields(session.runner().fields(statement));
+        } catch (SessionValues.OthersAtFirst others) {
+          atFirst = Optional.of(others.first);
+          session.deferred().startOverUnder(name);
+          bound = bindNow(session, values, atFirst);
+          continue;
         } catch (SqlException error) {
           boolean isOutdated =
               error.state().equals(SqlState.OUTDATED_PLAN)
@@ -285,7 +293,7 @@ public sealed interface Command {
           }
         }
         Catalogs.awaitChange(session, attempt);
-        bound = binding.get();
+        bound = bindNow(session, values, atFirst);
       }
     }
 

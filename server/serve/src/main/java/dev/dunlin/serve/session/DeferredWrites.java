@@ -132,6 +132,12 @@ final class DeferredWrites {
     requestHasName = session.versions().nextWriteId().isPresent();
   }
 
+  /** The running write has sent nothing, and is to run again. */
+  void startOverUnder(Optional<WriteId> name) {
+    session.versions().restoreWriteId(name);
+    nameOfLoneWrite = Optional.empty();
+  }
+
   /** For the write that is about to run. */
   void decide(boolean isLast) {
     isDeferring = session.transaction().inBlock() || hasChanges() || !isLast;
@@ -273,11 +279,6 @@ final class DeferredWrites {
     }
     checkName(naming);
     return naming;
-  }
-
-  /** Present if the open transaction may repeat one of format 5. */
-  Optional<Format5Transaction> format5() {
-    return named().flatMap(NamedTransaction::format5);
   }
 
   /** Runs a write in the workspace. Under a name, call it only from within {@link #answer}. */

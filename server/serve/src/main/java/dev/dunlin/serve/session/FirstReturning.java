@@ -1,7 +1,7 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Field;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
@@ -10,9 +10,7 @@ import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,31 +28,49 @@ record FirstReturning(Session session, Relation.Table table, long version) {
   /**
    * Throws if that cannot be done. A try from before format 8 has logged no {@code digest}.
    *
-   * @param mayBeRepeat false if the running try is known to be the first
+   * @param isBoundAlike whether the running try is the first, or has its {@link SessionValues}
    */
   void restore(
-      Optional<ReturnedColumns.Digest> digest,
-      Optional<WriteSignature> signature,
-      boolean mayBeRepeat) {
-    ReturnedColumns own = session.versions().returned();
+      Optional<ReturnedColumns.Digest> digest, Optional<Bytes> signature, boolean isBoundAlike) {
+    Versions own = session.versions();
+    if (own.returning().isEmpty()) {
+      return;
+    }
+    if (digest.isEmpty()) {
+      throw savedBut("the release that saved it kept too little to give its RETURNING");
+    }
     Optional<Statement.Returning> first =
         signature
-            .filter(logged -> digest.equals(Optional.of(logged.digest())))
+            .flatMap(WriteSignature::decode)
+            .filter(logged -> logged.digest().equals(digest.get()))
             .flatMap(logged -> logged.returningOver(table));
-    Optional<Statement.Returning> restored = Optional.empty();
-    if (digest.map(own::differFrom).orElseGet(() -> mayHaveChanged(own))) {
-      restored =
-          Optional.of(first.flatMap(this::asDescribed).orElseThrow(ReturnedColumns::changed));
-    } else if (mayBeRepeat && session.versions().returning().isPresent()) {
-      // The digest leaves out constants, such as the time and the session's zone.
-      restored = first.flatMap(logged -> asDescribed(logged).or(() -> withValuesOf(logged)));
-      if (restored.isEmpty() && own.sources().readsTime()) {
-        throw new SqlException(
-            SqlState.OUTCOME_UNKNOWN,
-            "the write is saved, but its RETURNING reads the time, and that of the first try is not known");
-      }
+    if (own.returned().differFrom(digest.get())) {
+      own.returnAsAtFirst(first.flatMap(this::asDescribed).orElseThrow(ReturnedColumns::changed));
+      return;
     }
-    restored.ifPresent(session.versions()::returnAsAtFirst);
+    if (isBoundAlike && isSavedWithPresentTypes()) {
+      return;
+    }
+    // The digest leaves out types, and constants such as the time and the session's zone.
+    Optional<Statement.Returning> restored =
+        first.flatMap(logged -> asDescribed(logged).or(() -> withValuesOf(logged)));
+    if (restored.isPresent()) {
+      own.returnAsAtFirst(restored.get());
+    } else if (own.signature().computes()
+        && !signature.equals(Optional.of(own.signature().encodeHash()))) {
+      throw savedBut("its RETURNING may have had another time, settings or types at the first try");
+    }
+  }
+
+  private static SqlException savedBut(String why) {
+    return new SqlException(SqlState.OUTCOME_UNKNOWN, "the write is saved, but " + why);
+  }
+
+  /** The first try may have saved nothing, and had types that are too narrow for the saved rows. */
+  private boolean isSavedWithPresentTypes() {
+    Catalog catalog = session.database().catalog();
+    return !mayBeFromBackup()
+        && version >= catalog.numbering().versionOf(catalog.names().columnsOf(table).retypedAt());
   }
 
   /** For a star that has come to cover more columns, or renamed ones. */
@@ -97,6 +113,11 @@ record FirstReturning(Session session, Relation.Table table, long version) {
     if (value.type().equals(type)) {
       return value;
     }
+    // Only a column's length or precision has grown.
+    if (type.unconstrained().equals(value.type().unconstrained())
+        && (type.precision() == Type.ANY || type.scale() == value.type().scale())) {
+      return Casts.assign(value, type);
+    }
     if (!List.of(Type.INTEGER, Type.BIGINT, Type.TEXT).contains(type)) {
       throw ReturnedColumns.changed();
     }
@@ -112,52 +133,5 @@ record FirstReturning(Session session, Relation.Table table, long version) {
     return session.database().catalog() instanceof CatalogVersion catalog
         && (catalog.find(table.id()).isEmpty()
             || version < catalog.numbering().versionOf(catalog.firstVersion(table.id())));
-  }
-
-  private boolean mayHaveChanged(ReturnedColumns own) {
-    Catalog catalog = session.database().catalog();
-    boolean mayBeAltered =
-        !(catalog instanceof CatalogVersion dated)
-            || mayBeFromBackup()
-            || catalog.numbering().versionOf(dated.tableDates().lastAltered()) >= version;
-    List<ColumnHistory.Former> names = ColumnHistory.formerNames(table, catalog);
-    return own.sources().functions().stream().anyMatch(called -> mayBeAnother(called, catalog))
-        || (mayBeAltered
-            && own.sources().hasStar()
-            && table.fields().stream().anyMatch(Field::isDropped))
-        || (mayBeAltered && own.places().anyMatch(place -> mayHaveTakenItsName(place, names)));
-  }
-
-  private boolean mayBeAnother(ReturnedColumns.Called called, Catalog catalog) {
-    return called.version() > version
-        && !(mayBeFromBackup() && hasAlwaysHadItsName(called.function(), catalog));
-  }
-
-  /**
-   * A restore dates all functions anew, but keeps their numbers. Those rise, and a replaced or
-   * dropped function leaves a gap among them.
-   */
-  private boolean hasAlwaysHadItsName(Relation function, Catalog catalog) {
-    String name = SqlFunction.of(function).orElseThrow().bareName();
-    boolean hasNamesake =
-        catalog.relations().stream()
-            .flatMap(each -> SqlFunction.of(each).stream())
-            .anyMatch(
-                other -> other.bareName().equals(name) && !other.view().id().equals(function.id()));
-    return !hasNamesake
-        && catalog.find(function.id()).isPresent()
-        && (function.id().number() < table.id().number()
-            || IntStream.range(1, function.id().number())
-                .allMatch(number -> catalog.find(new RelationId(number)).isPresent()));
-  }
-
-  /** A backup of format 7 has no former names, so a dropped column may have had any. */
-  private boolean mayHaveTakenItsName(int place, List<ColumnHistory.Former> names) {
-    String name = table.fields().get(place).name();
-    return names.stream().anyMatch(past -> past.name().equals(name) && past.place() != place)
-        || (mayBeFromBackup()
-            && IntStream.range(0, table.fields().size())
-                .filter(other -> table.fields().get(other).isDropped())
-                .anyMatch(dropped -> names.stream().noneMatch(past -> past.place() == dropped)));
   }
 }

@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Violations;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.rows.transaction.Commit;
 import dev.dunlin.rows.transaction.CommitRecord;
@@ -54,24 +55,16 @@ final class NamedTransaction implements AutoCloseable {
 
   private final Optional<First> first;
 
-  /** Present if the name was registered with no commit. */
-  private final Optional<Format5Transaction> registered;
-
+  /** Present if the name was registered with no commit. No transaction can have it then. */
   private final Optional<Bytes> registration;
 
   NamedTransaction(Session session, WriteId name) throws IOException {
     this.session = session;
     this.name = name;
-    WriteId given = session.principal().scoped(name);
+    scoped = session.principal().scoped(name);
     Optional<Database.Receipt> receipt =
-        session.waiter().await(session.database().claim(given, token));
+        session.waiter().await(session.database().claim(scoped, token));
     registration = receipt.filter(found -> found.version() == 0).map(Database.Receipt::description);
-    if (registration.isEmpty()) {
-      scoped = given;
-    } else {
-      scoped = session.principal().scoped(Format5Transaction.nameOfNextTry(name));
-      receipt = session.waiter().await(session.database().claim(scoped, token));
-    }
     first =
         receipt
             .filter(found -> found.version() > 0)
@@ -80,8 +73,6 @@ final class NamedTransaction implements AutoCloseable {
               return new First(
                   found.version(), record, new Transcript.Reader(record.answers(), found.rows()));
             });
-    registered =
-        registration.filter(_ -> first.isEmpty()).map(_ -> new Format5Transaction(session, name));
     share = session.memory().open("this transaction");
     share.take(receipt.map(NamedTransaction::bytesOf).orElse(0));
   }
@@ -109,15 +100,15 @@ final class NamedTransaction implements AutoCloseable {
 
   /** What the running statement gives. Its rows are kept only if it is {@code returning} them. */
   Database.Saved answer(Relation.Table table, boolean returning, Write write) throws IOException {
+    checkIsNotRegistered();
     Bytes text = session.versions().request().finish();
     // A table that is dropped and created again is another, which the first try never reached.
     Bytes statement =
         new Fingerprint().add(text.array()).add(Integer.toString(table.id().number())).finish();
-    Write own = registered.isEmpty() ? write : () -> runAgain(text, table, write);
     Transcript.Done done =
         first.isPresent()
             ? repeat(first.get(), statement, text, table)
-            : run(statement, text, table, returning, own);
+            : run(statement, text, table, returning, write);
     statements.add(new Standing(statement, done.fingerprint()));
     return new Database.Saved(
         0,
@@ -132,18 +123,11 @@ final class NamedTransaction implements AutoCloseable {
 
   void rollBackTo(int savepoint) {
     statements.subList(savepoint, statements.size()).clear();
-    registered.ifPresent(old -> old.rollBackTo(savepoint));
-  }
-
-  Optional<Format5Transaction> format5() {
-    return registered;
   }
 
   /** A repeat has no rows, and so is given no {@code tables}. */
   void commit(Commit commit, Workspace workspace, Optional<Database.TableChanges> tables) {
-    if (registered.isPresent() && registered.get().wasSaved()) {
-      return;
-    }
+    checkIsNotRegistered();
     Fingerprint all = new Fingerprint().add("transaction");
     Fingerprint answers = new Fingerprint();
     for (Standing each : statements) {
@@ -182,16 +166,17 @@ final class NamedTransaction implements AutoCloseable {
     share.close();
   }
 
-  /** Format 5 kept no answers, so the write runs, and may meet what its first try has left. */
-  private Database.Saved runAgain(Bytes text, Relation.Table table, Write write)
-      throws IOException {
-    try {
-      return registered.orElseThrow().run(text, table, write);
-    } catch (SqlException error) {
-      throw earlierUse().isUsed() && FailedRepeat.isFinal(error)
-          ? FailedRepeat.inDoubt(error)
-          : error;
+  /**
+   * The name is a lone write's, or that of a transaction of format 5. That release kept no answers,
+   * and may have saved some of its tables and not others.
+   */
+  private void checkIsNotRegistered() {
+    if (registration.isEmpty()) {
+      return;
     }
+    throw NamedWrite.mayBeOfFormat5Commit(registration.get())
+        ? Violations.usedBeforeUpgrade(name)
+        : NamedWrite.mismatch(name, registration.get(), session);
   }
 
   private Transcript.Done run(
@@ -281,7 +266,9 @@ final class NamedTransaction implements AutoCloseable {
     try {
       new FirstReturning(session, table, earlier.version())
           .restore(
-              done.columns(), earlier.answers().signatureOf(done, session.versions().text()), true);
+              done.columns(),
+              earlier.answers().encodedSignatureOf(done, session.versions().text()),
+              false);
     } catch (SqlException changed) {
       session.deferred().otherFailures().noteDoubt();
       throw changed;

@@ -64,6 +64,7 @@ final class NamedWrite {
    *     if it {@code isListed}
    * @param isListed whether only the shards of those keys have got it, since it did not search
    * @param signature its encoded {@link WriteSignature}
+   * @param values from format 9 on, present if its RETURNING computes anything
    */
   private record Try(
       Bytes request,
@@ -73,7 +74,8 @@ final class NamedWrite {
       LongColumn order,
       NewIdentities identities,
       boolean isListed,
-      Optional<Bytes> signature) {
+      Optional<Bytes> signature,
+      Optional<SessionValues> values) {
     Try(Bytes request, long rowsHash, List<RowLoader.Refusal> refusals) {
       this(
           request,
@@ -83,20 +85,30 @@ final class NamedWrite {
           NO_ORDER,
           NewIdentities.NONE,
           false,
+          Optional.empty(),
           Optional.empty());
     }
 
     Try withOrder(LongColumn hashes, boolean areAll) {
-      return new Try(request, rowsHash, refusals, secret, hashes, identities, areAll, signature);
+      return new Try(
+          request, rowsHash, refusals, secret, hashes, identities, areAll, signature, values);
     }
 
-    Try with(WriteSignature bound) {
+    Try with(WriteSignature bound, Optional<SessionValues> taken) {
+      Optional<Bytes> encoded =
+          bound
+              .encode()
+              .or(() ->
+                  Optional.of(bound)
+                      .filter(WriteSignature::computes)
+                      .map(WriteSignature::encodeHash));
       return new Try(
-          request, rowsHash, refusals, secret, order, identities, isListed, bound.encode());
+          request, rowsHash, refusals, secret, order, identities, isListed, encoded, taken);
     }
 
     Try with(NewIdentities taken) {
-      return new Try(request, rowsHash, refusals, secret, order, taken, isListed, signature);
+      return new Try(
+          request, rowsHash, refusals, secret, order, taken, isListed, signature, values);
     }
 
     /** With no secret, they are left to follow from the name, as they did at that try. */
@@ -122,6 +134,7 @@ final class NamedWrite {
       if (hasEnd) {
         out.writeBoolean(isListed);
         signature.ifPresent(bytes -> out.writeBytes(bytes.array()));
+        values.ifPresent(taken -> taken.write(out));
       }
       return new Bytes(out.toBytes());
     }
@@ -136,7 +149,8 @@ final class NamedWrite {
           in.remaining() == 0 ? NO_ORDER : new LongColumn(in.readPacked(in.readInt())),
           in.remaining() == 0 ? NewIdentities.NONE : NewIdentities.read(in),
           in.remaining() > 0 && in.readBoolean(),
-          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())));
+          in.remaining() == 0 ? Optional.empty() : Optional.of(new Bytes(in.readBytes())),
+          in.remaining() == 0 ? Optional.empty() : Optional.of(SessionValues.read(in)));
     }
   }
 
@@ -295,8 +309,13 @@ final class NamedWrite {
             .hasOwnSaved(saved.version(), isFencedOff && !returning.mayBeFromBackup()))) {
       returning.restore(
           digest,
-          first.signature().map(WriteSignature::decode),
-          session.versions().registration() != Versions.Registration.FIRST);
+          first.signature(),
+          session.versions().registration() == Versions.Registration.FIRST
+              || session
+                  .versions()
+                  .values()
+                  .flatMap(own -> first.values().filter(own::agreeWith))
+                  .isPresent());
     }
     return saved;
   }
@@ -445,7 +464,7 @@ final class NamedWrite {
     return bindingIn(description)
         .filter(first -> first.hasSql(sql))
         .flatMap(_ -> Try.decode(description).signature())
-        .map(WriteSignature::decode);
+        .flatMap(WriteSignature::decode);
   }
 
   /** Not for the description of a transaction. */
@@ -492,7 +511,7 @@ final class NamedWrite {
         : mismatch(id, description, session);
   }
 
-  private static SqlException mismatch(WriteId id, Bytes description, Session session) {
+  static SqlException mismatch(WriteId id, Bytes description, Session session) {
     return hasLostTable(description, session)
         ? otherTable("its name was used for a table that has been dropped since")
         : usedForAnother(id);
@@ -505,17 +524,8 @@ final class NamedWrite {
 
   /** Format 5 registered a transaction as it did a search: with no rows, and no secret. */
   static boolean mayBeOfFormat5Commit(Bytes description) {
-    return new Try(
-            requestOf(description),
-            0,
-            List.of(),
-            Optional.empty(),
-            NO_ORDER,
-            NewIdentities.NONE,
-            false,
-            Optional.empty())
-        .encode()
-        .equals(description);
+    Try first = Try.decode(description);
+    return first.secret().isEmpty() && first.rowsHash() == 0;
   }
 
   /** A transaction's description starts in the same way, and goes on in another. */
@@ -576,13 +586,19 @@ final class NamedWrite {
 
   /** Gives the first try under this name, which may be this one. */
   private Try register(Try own) {
-    Bytes description = register(session, id, own.with(session.versions().signature()));
+    Optional<SessionValues> values = session.versions().values();
+    Bytes description = register(session, id, own.with(session.versions().signature(), values));
     checkIsDescribedBy(description);
     Try first = Try.decode(description);
     isRepeat = !first.secret().equals(own.secret());
     session
         .versions()
         .noteRegistration(isRepeat ? Versions.Registration.REPEAT : Versions.Registration.FIRST);
+    Optional<SessionValues> others =
+        values.flatMap(taken -> first.values().filter(logged -> !logged.agreeWith(taken)));
+    if (others.isPresent()) {
+      throw new SessionValues.OthersAtFirst(others.get());
+    }
     return first;
   }
 
@@ -604,8 +620,12 @@ final class NamedWrite {
   }
 
   private static Bytes register(Session session, WriteId id, Try own) {
-    return Waiter.outcome(
-        session.database().register(session.principal().scoped(id), own.encode()));
+    Bytes encoded = own.encode();
+    if (own.values().isPresent()) {
+      // A setting may be long.
+      NamedTransaction.checkKept(session, encoded.array().length);
+    }
+    return Waiter.outcome(session.database().register(session.principal().scoped(id), encoded));
   }
 
   static SqlException usedForAnother(WriteId id) {

@@ -6,7 +6,6 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Expr;
-import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,21 +16,10 @@ import java.util.stream.IntStream;
  * then.
  *
  * @param width how many columns the table has
+ * @param functionsHash of the texts of the users' functions that it calls
  */
-record ReturnedColumns(int width, List<Expr> outputs, Sources sources) {
-  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), Sources.NONE);
-
-  /**
-   * What its text rests on, which its expressions no longer show.
-   *
-   * @param functionsHash of the texts of the users' functions that it calls
-   */
-  record Sources(long functionsHash, List<Called> functions, boolean hasStar, boolean readsTime) {
-    static final Sources NONE = new Sources(0, List.of(), false, false);
-  }
-
-  /** A user's function, and the version at which it was defined or restored. */
-  record Called(Relation function, long version) {}
+record ReturnedColumns(int width, List<Expr> outputs, long functionsHash) {
+  static final ReturnedColumns NONE = new ReturnedColumns(0, List.of(), 0);
 
   /** What a first try logs of them. */
   record Digest(int width, long hash) {
@@ -44,11 +32,11 @@ record ReturnedColumns(int width, List<Expr> outputs, Sources sources) {
     }
   }
 
-  static ReturnedColumns of(Statement.Write write, Sources sources) {
+  static ReturnedColumns of(Statement.Write write, long functionsHash) {
     return write
         .returning()
         .map(returning ->
-            new ReturnedColumns(write.table().fields().size(), returning.columns(), sources))
+            new ReturnedColumns(write.table().fields().size(), returning.columns(), functionsHash))
         .orElse(NONE);
   }
 
@@ -67,7 +55,7 @@ record ReturnedColumns(int width, List<Expr> outputs, Sources sources) {
         "the write is saved, but its RETURNING stood for other columns or functions at the first try");
   }
 
-  IntStream places() {
+  private IntStream places() {
     return outputs.stream().flatMapToInt(ReturnedColumns::placesIn).filter(place -> place < width);
   }
 
@@ -76,7 +64,7 @@ record ReturnedColumns(int width, List<Expr> outputs, Sources sources) {
         .filter(place -> place < end)
         .mapToLong(place -> place + 1L)
         .reduce(
-            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : sources.functionsHash(),
+            outputs.stream().allMatch(Expr.Input.class::isInstance) ? 0 : functionsHash,
             Hashing::combine);
   }
 

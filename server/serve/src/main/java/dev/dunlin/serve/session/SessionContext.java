@@ -12,6 +12,7 @@ import dev.dunlin.engine.machine.catalog.DraftCatalog;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
@@ -40,6 +41,7 @@ import dev.dunlin.sql.query.SearchPath;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,12 +71,24 @@ final class SessionContext implements BindContext, Catalog {
 
   private @Nullable Long token;
   private int namedBeforeReturning;
-  private boolean returningHasStar;
-  private boolean returningReadsTime;
+
+  /** The time and the settings that the statement has asked for, or that it is to have. */
+  private final Map<String, Expr> constants = new HashMap<>();
 
   SessionContext(Session session, List<Expr.Literal> parameters) {
     this.session = session;
     this.parameters = parameters;
+  }
+
+  /** For a later try of a named write. */
+  SessionContext with(SessionValues first) {
+    zone = first.zone();
+    constants.putAll(first.constants());
+    return this;
+  }
+
+  SessionValues values() {
+    return new SessionValues(zone(), Map.copyOf(constants));
   }
 
   /** For a statement of the transaction that is bound again, by what it saw at the time. */
@@ -308,10 +322,8 @@ final class SessionContext implements BindContext, Catalog {
   }
 
   @Override
-  public void beginReturning(boolean hasStar) {
+  public void beginReturning() {
     namedBeforeReturning = named.size();
-    returningHasStar = hasStar;
-    returningReadsTime = false;
   }
 
   @Override
@@ -404,26 +416,15 @@ final class SessionContext implements BindContext, Catalog {
     return newest;
   }
 
-  ReturnedColumns.Sources returningSources() {
-    List<Relation> called =
-        named.stream()
-            .skip(namedBeforeReturning)
-            .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
-            .toList();
-    return new ReturnedColumns.Sources(
-        called.stream()
-            .map(function -> ((Relation.PlainView) function).sql())
-            .distinct()
-            .flatMapToLong(text -> text.chars().asLongStream())
-            .reduce(0, Hashing::combine),
-        called.stream()
-            .distinct()
-            .map(each ->
-                new ReturnedColumns.Called(
-                    each, numbering().versionOf(queryVersions(each).live().firstVersion())))
-            .toList(),
-        returningHasStar,
-        returningReadsTime);
+  /** A hash of the texts of the users' functions that a RETURNING calls. */
+  long returningFunctionsHash() {
+    return named.stream()
+        .skip(namedBeforeReturning)
+        .filter(relation -> relation.kind() == Relation.Kind.FUNCTION)
+        .map(function -> ((Relation.PlainView) function).sql())
+        .distinct()
+        .flatMapToLong(text -> text.chars().asLongStream())
+        .reduce(0, Hashing::combine);
   }
 
   /** Blocks. */
@@ -474,11 +475,20 @@ final class SessionContext implements BindContext, Catalog {
     if (name.equals("set_config") && arguments.size() == 3) {
       return Optional.of(keptSetting(arguments));
     }
-    returningReadsTime |= arguments.isEmpty() && Clocks.ofTheMoment(name, Instant.EPOCH) != null;
     return arguments.isEmpty() ? Optional.ofNullable(constant(name)) : Optional.empty();
   }
 
   private @Nullable Expr constant(String name) {
+    Expr own = constants.computeIfAbsent(name, this::ofSession);
+    if (own != null) {
+      return own;
+    }
+    Expr now =
+        constants.computeIfAbsent("now()", _ -> Clocks.literal(session.transaction().start()));
+    return TimeBounds.call(name, now).orElse(null);
+  }
+
+  private @Nullable Expr ofSession(String name) {
     return switch (name) {
       case "version" -> text("PostgreSQL " + Setting.SERVER_VERSION.initial() + " (Dunlin)");
       case "current_database", "current_catalog" -> text(session.login().database());
@@ -492,7 +502,7 @@ final class SessionContext implements BindContext, Catalog {
         statementStart = statementStart == null ? Clocks.now(session.database()) : statementStart;
         yield Clocks.literal(statementStart);
       }
-      default -> Clocks.ofTheMoment(name, session.transaction().start());
+      default -> null;
     };
   }
 
@@ -518,11 +528,16 @@ final class SessionContext implements BindContext, Catalog {
     }
     boolean missingIsNull =
         arguments.size() == 2 && Casts.implicit(arguments.getLast(), Type.BOOLEAN).equals(Ops.TRUE);
+    return literal.cell() instanceof String given
+        ? constants.computeIfAbsent(
+            "current_setting(%s, %s)".formatted(given, missingIsNull),
+            _ -> setting(given, missingIsNull))
+        : text(null);
+  }
+
+  private Expr setting(String name, boolean missingIsNull) {
     try {
-      return text(
-          literal.cell() instanceof String given
-              ? new SettingStatements(session).value(given)
-              : null);
+      return text(new SettingStatements(session).value(name));
     } catch (SqlException missing) {
       if (missingIsNull) {
         return text(null);

@@ -36,8 +36,8 @@ final class Transcript {
    * The answer of a write that has succeeded.
    *
    * @param columns absent if no row is returned, and before format 8
-   * @param signature present if that of its text does not hold for it. It has no bytes if there was
-   *     no room for it
+   * @param signature present if that of its text does not hold for it. It is only a hash if there
+   *     was no room for it
    */
   record Done(
       Bytes statement,
@@ -156,15 +156,13 @@ final class Transcript {
     WriteSignature bound = signature.get();
     Optional<Bytes> encoded = bound.encode();
     Bytes ofText = signed.get(text.sqlHash());
-    if (ofText == null
-        ? bound.returning().map(WriteSignature::computedIn).orElse(List.of()).isEmpty()
-        : encoded.equals(Optional.of(ofText))) {
+    if (ofText == null ? !bound.computes() : encoded.equals(Optional.of(ofText))) {
       return done;
     }
     Bytes own =
         encoded
             .filter(_ -> entrySignatureBytes < ENTRY_SIGNATURE_BYTES_MAX)
-            .orElse(new Bytes(new byte[0]));
+            .orElseGet(bound::encodeHash);
     entrySignatureBytes += own.array().length;
     return new Done(
         done.statement(), done.rowCount(), done.returned(), done.columns(), Optional.of(own));
@@ -213,15 +211,16 @@ final class Transcript {
     }
 
     Optional<WriteSignature> signatureOf(FirstBinding.Text text) {
-      return Optional.ofNullable(notes().get(signatureKey(text)))
-          .map(note -> (Bytes) note.column(0).cell(0))
-          .map(WriteSignature::decode);
+      return encodedSignatureOf(text).flatMap(WriteSignature::decode);
     }
 
-    Optional<WriteSignature> signatureOf(Done done, FirstBinding.Text text) {
-      return done.signature().isEmpty()
-          ? signatureOf(text)
-          : done.signature().filter(own -> own.array().length > 0).map(WriteSignature::decode);
+    Optional<Bytes> encodedSignatureOf(Done done, FirstBinding.Text text) {
+      return done.signature().or(() -> encodedSignatureOf(text));
+    }
+
+    private Optional<Bytes> encodedSignatureOf(FirstBinding.Text text) {
+      return Optional.ofNullable(notes().get(signatureKey(text)))
+          .map(note -> (Bytes) note.column(0).cell(0));
     }
 
     /** They are read once, since each statement of a long transaction may ask for one. */

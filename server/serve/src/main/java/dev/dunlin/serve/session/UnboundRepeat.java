@@ -20,7 +20,7 @@ import java.util.Optional;
  *
  * @param write absent for a definition. Only its verb, its table and its RETURNING are real
  * @param signature that of the earlier try, if it has logged one
- * @param sources those of the RETURNING, if that had to be bound
+ * @param functionsHash that of the RETURNING, if that had to be bound
  */
 record UnboundRepeat(
     Session session,
@@ -28,7 +28,7 @@ record UnboundRepeat(
     SqlException error,
     Optional<Statement.Write> write,
     Optional<WriteSignature> signature,
-    ReturnedColumns.Sources sources) {
+    long functionsHash) {
   /** Throws the error itself, unless the statement could be a repeat. */
   static UnboundRepeat inPlaceOf(
       SqlException error, Session session, ParsedStatement parsed, List<Expr.Literal> values) {
@@ -45,8 +45,7 @@ record UnboundRepeat(
           : FailedRepeat.unlessAsAtFirst(error, use, session);
     }
     if (parsed.defines()) {
-      return new UnboundRepeat(
-          session, parsed, error, Optional.empty(), Optional.empty(), ReturnedColumns.Sources.NONE);
+      return new UnboundRepeat(session, parsed, error, Optional.empty(), Optional.empty(), 0);
     }
     Optional<WriteSignature> first = use.signatureOf(parsed.text());
     SessionContext context = new SessionContext(session, values);
@@ -60,7 +59,7 @@ record UnboundRepeat(
                       context,
                       table -> first.flatMap(known -> known.returningOver(table))));
       return new UnboundRepeat(
-          session, parsed, error, Optional.of(target), first, context.returningSources());
+          session, parsed, error, Optional.of(target), first, context.returningFunctionsHash());
     } catch (SqlException other) {
       throw other.state().equals(SqlState.UNDEFINED_TABLE)
               && !use.mayBeHiddenBy(other, session, parsed.text())
@@ -102,7 +101,7 @@ record UnboundRepeat(
         _ -> {
           session.show(parsed.text());
           session.versions().describeRequest(parsed.text(), values);
-          session.versions().noteSources(sources);
+          session.versions().noteBinding(functionsHash, Optional.empty());
           try {
             return answer();
           } catch (SqlException other) {

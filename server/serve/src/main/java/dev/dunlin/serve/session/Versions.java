@@ -32,7 +32,8 @@ final class Versions {
   private Fingerprint request = new Fingerprint();
   private FirstBinding.Text text = FirstBinding.Text.NONE;
   private List<Type> parameterTypes = List.of();
-  private ReturnedColumns.Sources sources = ReturnedColumns.Sources.NONE;
+  private long functionsHash;
+  private Optional<SessionValues> values = Optional.empty();
   private Optional<Statement.Returning> returning = Optional.empty();
   private boolean isWriteStatement;
   private ReturnedColumns returned = ReturnedColumns.NONE;
@@ -107,7 +108,8 @@ final class Versions {
     registration = Registration.NONE;
     returned = ReturnedColumns.NONE;
     returning = Optional.empty();
-    sources = ReturnedColumns.Sources.NONE;
+    functionsHash = 0;
+    values = Optional.empty();
     isWriteStatement = false;
     if (nextWriteId.isPresent()) {
       parameterTypes = parameters.stream().map(Expr::type).toList();
@@ -122,12 +124,19 @@ final class Versions {
     return text;
   }
 
-  void noteSources(ReturnedColumns.Sources bound) {
-    sources = bound;
+  /** {@code taken} is absent if the statement cannot be bound again. */
+  void noteBinding(long returningFunctionsHash, Optional<SessionValues> taken) {
+    functionsHash = returningFunctionsHash;
+    values = taken;
+  }
+
+  /** Present if the running write's RETURNING is more than stored columns, and may hold them. */
+  Optional<SessionValues> values() {
+    return values.filter(_ -> signature().computes());
   }
 
   void noteReturned(Statement.Write write) {
-    returned = ReturnedColumns.of(write, sources);
+    returned = ReturnedColumns.of(write, functionsHash);
     returning = write.returning();
     isWriteStatement = true;
   }

@@ -8,6 +8,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.RelCodec;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.rows.transaction.Fingerprint;
 import dev.dunlin.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,9 @@ record WriteSignature(
     List<Type> parameters, ReturnedColumns.Digest digest, Optional<Statement.Returning> returning) {
   /** It is kept for as long as its name is. */
   private static final int BYTES_MAX = 4 << 10;
+
+  /** Stands for the count of types in what {@link #encodeHash} gives. */
+  private static final int ONLY_HASH = -1;
 
   /** Its RETURNING over the rows of its table as that is now, which the version follows. */
   Optional<Statement.Returning> returningOver(Relation.Table table) {
@@ -45,6 +49,21 @@ record WriteSignature(
     return returning.columns().stream().filter(column -> !(column instanceof Expr.Input)).toList();
   }
 
+  boolean computes() {
+    return returning.filter(list -> !computedIn(list).isEmpty()).isPresent();
+  }
+
+  /** What is logged if there is no room for more. It shows whether a repeat computes the same. */
+  Bytes encodeHash() {
+    List<Expr> computed = returning.map(WriteSignature::computedIn).orElse(List.of());
+    Bytes hash =
+        new Fingerprint()
+            .add(WireWriter.encode(out -> RelCodec.writeExpressions(computed, out)))
+            .finish();
+    return new Bytes(
+        WireWriter.encode(out -> out.writeInt(ONLY_HASH).writeRaw(hash.array(), 0, Long.BYTES)));
+  }
+
   /** Empty if it says nothing, or is too large. */
   Optional<Bytes> encode() {
     if (parameters.isEmpty() && returning.isEmpty()) {
@@ -60,8 +79,14 @@ record WriteSignature(
     return out.size() > BYTES_MAX ? Optional.empty() : Optional.of(new Bytes(out.toBytes()));
   }
 
-  static WriteSignature decode(Bytes encoded) {
-    WireReader in = new WireReader(encoded.array());
+  /** Empty if there was no room for it. Format 8 then logged no bytes at all. */
+  static Optional<WriteSignature> decode(Bytes encoded) {
+    return Optional.of(new WireReader(encoded.array()))
+        .filter(in -> in.remaining() > 0 && in.fork().readInt() != ONLY_HASH)
+        .map(WriteSignature::read);
+  }
+
+  private static WriteSignature read(WireReader in) {
     List<Type> types = in.readList(Type::read);
     return new WriteSignature(
         Arrays.stream(in.readPacked(in.readInt())).mapToObj(at -> types.get((int) at)).toList(),

@@ -572,10 +572,6 @@ record Writes(Session session, Reads reads) {
       checkMayInsert(table);
     }
     if (session.deferred().isDeferring()) {
-      session
-          .deferred()
-          .format5()
-          .ifPresent(old -> old.note(table, mutation, searched.isPresent()));
       return SessionMeter.running(
           session, () -> session.deferred().save(table, mutation, returning.isWanted()));
     }
