@@ -26,3 +26,13 @@ Found by an independent tester (a model) of the drivers and connectors, as two b
 **Test.** `SqlCommandTest.aPipeMustEndEachWriteAndEachLoadWithItsMark` and `theKernelItselfEndsALoadFromAPipeAtASignal`, both seen to fail.
 
 **Cost.** `echo 'DROP TABLE t' | dunlin sql` now needs a semicolon. A writer of bare `COPY` data that dies alone still cannot be told from one that has finished, as with `psql`.
+
+## A line that is cut
+
+A writer that died alone within a line still had 1234 saved for 123456789. A wrong value is worse than the refusal that was chosen against above, and the two can be told apart after all: only a pipe needs the last line end, and a redirected file does not.
+
+**Fix.** `CopyData.ofPipe` cancels a text or CSV `COPY` whose pipe ends inside a line. Binary data has lengths, so the node sees such a cut itself.
+
+**Test.** `SqlCommandTest.pipedDataThatEndsInsideALineIsNotLoaded`, seen to fail.
+
+**Cost.** `printf 1,2 | dunlin sql -c 'COPY ...'` is refused. A cut between two lines looks like the end, as with `psql`, and the manual says so.

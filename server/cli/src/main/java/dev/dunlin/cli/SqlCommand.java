@@ -101,7 +101,7 @@ final class SqlCommand implements Callable<Integer> {
 
     if (sources.isEmpty()) {
       if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
-        return run(shell, System.in, "stdin", Files.isRegularFile(Path.of("/dev/stdin")));
+        return run(shell, System.in, "stdin", isInputAFile());
       }
       try (Terminal terminal = TerminalBuilder.builder().system(true).dumb(true).build()) {
         return shell.interact(terminal);
@@ -119,11 +119,15 @@ final class SqlCommand implements Callable<Integer> {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
       return shell.run(
-          Script.of(new ByteArrayInputStream(sql)), "", () -> CopyData.of(System.in), true);
+          Script.of(new ByteArrayInputStream(sql)), "", () -> isInputAFile() ? CopyData.of(System.in) : CopyData.ofPipe(System.in), true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
       return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));
     }
+  }
+
+  private static boolean isInputAFile() {
+    return Files.isRegularFile(Path.of("/dev/stdin"));
   }
 
   private static boolean run(Shell shell, InputStream bytes, String name, boolean isFile)

@@ -258,19 +258,24 @@ class SqlCommandTest {
 
   @Test
   void dataFromStandardInputIsLoadedByteForByte() {
-    InputStream usual = System.in;
-    System.setIn(
-        new ByteArrayInputStream("1,\"a\r\n\\.\n\"\r\n2,b\r\n".getBytes(StandardCharsets.UTF_8)));
-    try {
-      assertThat(
-              sql(
-                      "-c",
-                      "CREATE TABLE piped (id INT, note TEXT); COPY piped FROM STDIN CSV; SELECT sum(length(note)) * 111 FROM piped")
-                  .assertSuccess())
-          .contains("COPY 2", "777");
-    } finally {
-      System.setIn(usual);
+    String load =
+        "CREATE TABLE piped (id INT, note TEXT); COPY piped FROM STDIN CSV; SELECT sum(length(note)) * 111 FROM piped";
+    assertThat(piped("1,\"a\r\n\\.\n\"\r\n2,b\r\n", "-c", load).assertSuccess())
+        .contains("COPY 2", "777");
+  }
+
+  @Test
+  void pipedDataThatEndsInsideALineIsNotLoaded() {
+    sql("-c", "CREATE TABLE cut (n BIGINT)").assertSuccess();
+    String load = "COPY cut FROM STDIN CSV";
+    for (String data : List.of("1234", "1\r\n\"2\"", "1\n".repeat(100_000) + "1234")) {
+      piped(data, "-c", load).assertFailure("ended inside a line");
     }
+    piped("1\n\"2\n", "-c", load).assertFailure("quote");
+    for (String data : List.of("", "700\n", "70\r\n", "7\r")) {
+      piped(data, "-c", load).assertSuccess();
+    }
+    assertThat(sql("-c", "SELECT sum(n) || '!' FROM cut").assertSuccess()).contains(" 777!");
   }
 
   @Test
@@ -347,11 +352,12 @@ class SqlCommandTest {
     return Run.dunlin("sql", "--connect", node(), option, value);
   }
 
-  private static Run piped(String script) {
+  private static Run piped(String script, String... options) {
     InputStream usual = System.in;
     System.setIn(new ByteArrayInputStream(script.getBytes(StandardCharsets.UTF_8)));
     try {
-      return Run.dunlin("sql", "--connect", node());
+      return Run.dunlin(
+          Stream.concat(Stream.of("sql", "--connect", node()), Stream.of(options)).toArray());
     } finally {
       System.setIn(usual);
     }

@@ -272,6 +272,9 @@ public final class Shell implements AutoCloseable {
       for (byte[] bytes = data.next(); bytes.length > 0; bytes = data.next()) {
         copy.writeToCopy(bytes, 0, bytes.length);
       }
+      if (copy.getFormat() == 0) {
+        data.checkEnd();
+      }
       long count = copy.endCopy();
       for (SQLWarning each = connection.getWarnings(); each != null; each = each.getNextWarning()) {
         errors.println(each.getMessage());
