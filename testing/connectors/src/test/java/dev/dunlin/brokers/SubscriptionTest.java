@@ -342,12 +342,7 @@ class SubscriptionTest {
     pair.there("CREATE TABLE @ (id int PRIMARY KEY, n int)");
     pair.subscribe("@");
     pair.awaitState("running", "");
-    pair.here("ALTER TABLE @ ADD x int");
-
-    // The subscription is the standby.
-    setStandbys("*");
     pair.there("INSERT INTO @ VALUES (1, 5)");
-    pair.there("ALTER TABLE @ ADD x int; UPDATE @ SET x = 1");
     pair.awaitSame("TABLE @");
 
     setStandbys("absent");
@@ -360,7 +355,7 @@ class SubscriptionTest {
     setStandbys("");
     migration.get();
     pair.awaitState("stalled", "rewritten");
-    assertThat(pair.here("TABLE @")).containsExactly("1|5|1");
+    assertThat(pair.here("TABLE @")).containsExactly("1|5");
   }
 
   private void setStandbys(String names) throws Exception {
@@ -372,19 +367,35 @@ class SubscriptionTest {
   }
 
   @Test
-  void asAStalledStandbyItHoldsUpNoCommitAndLosesNone() throws Exception {
+  void itIsNeverASynchronousStandby() throws Exception {
     pair = new Subscribed(PostgresServer.separate(), cluster, pair.named("@"));
     pair.there("CREATE TABLE @ (id int PRIMARY KEY)");
     pair.subscribe("@");
     pair.awaitState("running", "");
-    pair.there("ALTER TABLE @ ADD x int; INSERT INTO @ VALUES (1, 1)");
-    pair.awaitState("stalled", "");
     setStandbys("*");
-    FutureTask<?> write = new FutureTask<>(() -> pair.there("INSERT INTO @ VALUES (2, 2)"));
+    FutureTask<?> write = new FutureTask<>(() -> pair.there("INSERT INTO @ VALUES (1)"));
     Thread.startVirtualThread(write);
-    Rig.await(write::state, Future.State.SUCCESS);
-    pair.here("ALTER TABLE @ ADD x int");
-    pair.awaitSame("TABLE @ ORDER BY 1");
+    pair.awaitState("stalled", "Name the real standbys");
+    Rig.await(() -> pair.there("SELECT FROM pg_stat_replication"), List.of());
+    assertThat(write.state()).isEqualTo(Future.State.RUNNING);
+    setStandbys("");
+    write.get();
+    pair.awaitSame("TABLE @");
+
+    pair.awaitState("running", "");
+    setStandbys("dunlin");
+    pair.awaitState("stalled", "Name the real standbys");
+    pair.here("DROP SUBSCRIPTION @_s");
+    pair.here("TRUNCATE @");
+    for (String names : List.of("ANY 1 (a,*)", "a, Dunlin", "2 (a, \"DUNLIN\")", "\"*\"")) {
+      setStandbys(names);
+      assertThatThrownBy(() -> pair.createSubscription(""))
+          .hasMessageContaining("Name the real standbys");
+    }
+    assertThat(pair.there("TABLE pg_replication_slots")).isEmpty();
+    setStandbys("dunlin_2, \"dunlin-3\", \"a dunlin, *\"");
+    pair.createSubscription("");
+    pair.awaitSame("TABLE @");
   }
 
   @Test

@@ -87,6 +87,7 @@ record Publication(
   /** Reads the tables whose names are wanted. It leaves the connection in a transaction. */
   static Publication read(Connection connection, Connector subscription, Predicate<String> wanted)
       throws SQLException {
+    Publisher.checkIsNoStandby(connection);
     String name = subscription.option(Option.PUBLICATION).orElseThrow();
     Set<String> marks = new TreeSet<>();
     Publisher.query(connection, MARKS, name).forEach(row -> marks.add(row.getFirst()));

@@ -32,9 +32,15 @@ final class Publisher {
       SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'\
       """;
 
-  /** Only a privileged user could read from pg_stat_replication whether it is one. */
-  private static final String MAY_BE_STANDBY =
-      "SELECT WHERE current_setting('synchronous_standby_names') ~* '[*]|[[:<:]]dunlin[[:>:]]'";
+  /**
+   * Splits the setting into its names, which PostgreSQL compares in any case. Only a privileged
+   * user could read the answer from pg_stat_replication.
+   */
+  private static final String ADMITS_AS_STANDBY =
+      """
+      SELECT FROM regexp_matches(current_setting('synchronous_standby_names'), '(?:"[^"]*")+|[^[:space:],()"]+', 'g') name
+      WHERE lower(btrim(name[1], '"')) IN ('*', lower(current_setting('application_name')))\
+      """;
 
   private static final String OF_SLOT = " FROM pg_replication_slots WHERE slot_name = ?";
   private static final int DROP_TRIES = 50;
@@ -58,7 +64,14 @@ final class Publisher {
   }
 
   Connection connectForReplication() throws SQLException {
-    return prepared(new UpstreamDatabase(subscription).connectForReplication());
+    Connection connection = prepared(new UpstreamDatabase(subscription).connectForReplication());
+    try {
+      checkIsNoStandby(connection);
+      return connection;
+    } catch (SQLException | SqlException failure) {
+      connection.close();
+      throw failure;
+    }
   }
 
   private static Connection prepared(Connection connection) throws SQLException {
@@ -81,8 +94,16 @@ final class Publisher {
         "system %s, timeline %s".formatted(row.get(0), row.get(1)), position(row.get(2)));
   }
 
-  static boolean mayBeStandby(Connection connection) throws SQLException {
-    return !query(connection, MAY_BE_STANDBY).isEmpty();
+  /**
+   * As a synchronous standby, a subscription would let commits return that no real standby has, so
+   * a failover could lose them. It would also hold up all commits whenever it stalls.
+   */
+  static void checkIsNoStandby(Connection connection) throws SQLException {
+    if (!query(connection, ADMITS_AS_STANDBY).isEmpty()) {
+      throw Stalls.of(
+          "the database's synchronous_standby_names would make the subscription a standby",
+          "Name the real standbys there, with neither * nor dunlin.");
+    }
   }
 
   /** A reader whose node is frozen or cut off would hold the slot for a minute or more. */

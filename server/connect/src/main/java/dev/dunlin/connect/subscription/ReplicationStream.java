@@ -25,7 +25,6 @@ final class ReplicationStream {
   private final ReaderHost host;
   private final GuardedSocket socket;
   private final PGReplicationStream stream;
-  private long confirmed;
   private boolean isSilent;
 
   /** PostgreSQL starts at the slot's confirmed position, if that is later than the given one. */
@@ -85,9 +84,8 @@ final class ReplicationStream {
 
   /** Lets the database release its WAL before this position. */
   void confirm(long position) {
-    confirmed = Math.max(confirmed, position);
-    stream.setFlushedLSN(LogSequenceNumber.valueOf(confirmed));
-    stream.setAppliedLSN(LogSequenceNumber.valueOf(confirmed));
+    stream.setFlushedLSN(LogSequenceNumber.valueOf(position));
+    stream.setAppliedLSN(LogSequenceNumber.valueOf(position));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.dunlin.connect.subscription;
 
-import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
@@ -15,12 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One try at following a publication, from the saved position. It commits only between the
- * database's transactions, and confirms to the database only what is saved, but for {@link
- * PublisherSession#awaitVisible}.
+ * database's transactions, and confirms to the database only what is saved.
  */
 public final class SubscriptionReader {
 
@@ -42,7 +39,6 @@ public final class SubscriptionReader {
   private final RowChecks rowChecks;
   private final TableComparisons comparisons;
   private final PgoutputDecoder decoder;
-  private @Nullable ReplicationStream openStream;
 
   /** The positions that have been read, sent in a commit, and saved. */
   private long received;
@@ -66,7 +62,7 @@ public final class SubscriptionReader {
     this.commit = commit;
     subscription = host.connector();
     publisher = new Publisher(subscription);
-    session = new PublisherSession(host, this::confirmReceived);
+    session = new PublisherSession(host);
     comparisons = new TableComparisons(host, commit, session);
     schema = new SchemaWatch(host, state, commit, session, comparisons);
     rowChecks = new RowChecks(host, schema, session);
@@ -79,17 +75,6 @@ public final class SubscriptionReader {
 
   /** Returns when it is to be called again: after a snapshot, or when a table here was altered. */
   public static void run(ReaderHost host) {
-    try {
-      resume(host);
-    } catch (SqlException stall) {
-      host.checkRunning();
-      // The stall is to show at once, also if the database is silent.
-      Thread.startVirtualThread(() -> CommitRelease.once(host.connector()));
-      throw stall;
-    }
-  }
-
-  private static void resume(ReaderHost host) {
     Connector subscription = host.connector();
     subscription
         .option(Option.PAST_FAULT)
@@ -109,9 +94,7 @@ public final class SubscriptionReader {
       if (position.isEmpty()) {
         awaitMovingRows(host, tables, catalog);
         tables.forEach(table -> checkEmptyIfNew(host, table, state));
-        try (CommitRelease _ = new CommitRelease(subscription)) {
-          Snapshot.save(host, commit);
-        }
+        Snapshot.save(host, commit);
       } else {
         new SubscriptionReader(host, tables, commit, state, position.get())
             .follow(state.require(subscription, SavedState.HISTORY), position.get());
@@ -174,7 +157,6 @@ public final class SubscriptionReader {
         host.alter(Map.of(Option.KEEP_SLOT, ""));
         return;
       }
-      openStream = stream;
       read(stream);
     }
   }
@@ -249,12 +231,6 @@ public final class SubscriptionReader {
     stream.confirm(saved);
   }
 
-  private void confirmReceived() {
-    if (openStream != null) {
-      openStream.confirm(received);
-    }
-  }
-
   private void sendIfDue(long position) throws SQLException {
     if (comparisons.waitsAt(position)
         || !schema.allowsCommit(position)
@@ -269,6 +245,8 @@ public final class SubscriptionReader {
     isWorking |= saved >= schema.walPosition();
     if (!commit.isEmpty()
         || (received > sent && System.nanoTime() - sentAtNanos > IDLE_SAVE_NANOS)) {
+      // Whatever is saved is then confirmed, and the setting may have changed since the last look.
+      Publisher.checkIsNoStandby(session.connection());
       commit.send(new Position(publisher.slot(), received, decoder.transaction()).text());
       sent = received;
       sentAtNanos = System.nanoTime();
