@@ -598,6 +598,63 @@ visit("documents that look alike are rows of their own", "sql", async (page) => 
   await sql("DROP TABLE papers CASCADE");
 });
 
+visit("a json document is shown as its own text, and is a row of its own", "sql", async (page) => {
+  const texts = ['{"plan":"pro"}', '{"plan": "pro"}', '{"plan":\n"pro"}', '{"b":1,"2":2,"b":"\\u0041"}'];
+  await sql(`
+    CREATE TABLE plans (id INT PRIMARY KEY, doc JSON);
+    INSERT INTO plans VALUES ${texts.map((text, id) => `(${id}, '${text}')`)};
+    CREATE MATERIALIZED VIEW by_plan AS SELECT doc, ARRAY[doc] AS listed, count(*) FROM plans GROUP BY 1`);
+  const shown = async (/** @type {number} */ place) =>
+    (await page.locator(`.result tbody tr:not(.gone) td:nth-child(${place})`).allTextContents()).sort();
+  for (const statement of ["TABLE by_plan", "SUBSCRIBE by_plan"]) {
+    await page.reload();
+    await run(page, statement);
+    await badge(page, "live").waitFor();
+    assert.deepEqual(await shown(1), texts.toSorted());
+    assert.deepEqual(await shown(2), texts.map((text) => `[${text}]`).sort());
+  }
+  await sql("DELETE FROM plans WHERE id = 0");
+  await page.locator("tr.gone").waitFor();
+  assert.deepEqual(await shown(1), texts.slice(1).sort());
+  await sql("DROP TABLE plans CASCADE");
+});
+
+visit("a query with an effect runs once", "sql", async (page) => {
+  /** @type {string[]} */
+  const sent = [];
+  page.on("request", (request) => sent.push(request.postData() ?? ""));
+  await run(page, "SELECT pg_catalog.PG_Cancel_Backend(pid) FROM pg_stat_activity WHERE query LIKE 'SELECT exp%'");
+  await page.locator(".result").waitFor();
+  // The list of relations is asked for half as often as a query that is repeated.
+  for (let turn = 0; turn < 2; turn++)
+    await page.waitForRequest((request) => /information_schema/.test(`${request.postData()}`));
+  assert.equal(sent.filter((body) => body.includes("pg_stat_activity")).length, 1);
+  assert.equal(await badge(page, "live").count(), 0);
+});
+
+visit("a followed table of the user's own schema shows a new column, and a rename", "sql", async (page) => {
+  await page.setExtraHTTPHeaders({ Authorization: `Basic ${btoa("admin:")}` });
+  await sql("CREATE SCHEMA admin; CREATE TABLE admin.own (v INT)");
+  try {
+    await run(page, "SUBSCRIBE own");
+    await badge(page, "live").waitFor();
+    await sql("ALTER TABLE admin.own ADD added INT");
+    await page.locator(".result th", { hasText: "added" }).waitFor();
+    await badge(page, "live").waitFor();
+    await sql("ALTER TABLE admin.own RENAME TO other");
+    await page.getByText('"own" does not exist').waitFor();
+    assert.equal(await badge(page, "live").count(), 0);
+  } finally {
+    await sql("DROP SCHEMA admin CASCADE");
+  }
+});
+
+visit("a statement that is skipped says so", "sql", async (page) => {
+  await run(page, "CREATE TABLE IF NOT EXISTS payments (other INT); DROP TABLE IF EXISTS nothing_here");
+  await page.getByText('"payments" already exists, skipping').waitFor();
+  await page.getByText('"nothing_here" does not exist, skipping').waitFor();
+});
+
 visit("a hot key is shown with its tree", "sql", async (page) => {
   await sql(`INSERT INTO payments SELECT n, '${MARKUP}', 1 FROM generate_series(10, 5000) n`);
   await page.getByRole("link", { name: "Hot keys" }).click();

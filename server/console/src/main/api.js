@@ -1,8 +1,8 @@
 /** @typedef {string | null} Cell */
 /** @typedef {{name: string, type: string}} Column */
-/** @typedef {{command: string, columns?: Column[], rows?: unknown[][], json_nulls?: unknown[][]}} Result */
+/** @typedef {{command: string, columns?: Column[], rows?: unknown[][]}} Result */
 /** @typedef {{code: string, message: string, detail?: string, position?: unknown}} Failure */
-/** @typedef {{results?: Result[], version?: unknown, warnings?: Failure[], error?: Failure}} Answer */
+/** @typedef {{results?: Result[], version?: unknown, warnings?: Failure[], notices?: string[], error?: Failure}} Answer */
 
 /**
  * A number keeps its digits, which a double could not hold.
@@ -19,16 +19,15 @@ export function parseExactly(text) {
 export const toCell = (value) => (value === null || typeof value === "string" ? value : JSON.stringify(value));
 
 /**
- * A document is shown as JSON, so that no two look alike.
+ * A document comes as its own text, under `json=text`. Parsed and printed again, two could look alike.
  * @param {Column} column
  * @param {unknown} value
- * @param {(...element: number[]) => boolean} isJsonNull whether it, or that element, is the document null
  * @returns {Cell}
  */
-export function toTypedCell({ type }, value, isJsonNull) {
-  if (/^jsonb?$/.test(type)) return value === null && !isJsonNull() ? null : JSON.stringify(value);
+export function toTypedCell({ type }, value) {
   if (!Array.isArray(value)) return toCell(value);
-  return `[${value.map((each, place) => (each === null && !isJsonNull(place) ? "NULL" : JSON.stringify(each)))}]`;
+  const holdsDocuments = /^jsonb?\[/.test(type);
+  return `[${value.map((each) => (each === null ? "NULL" : holdsDocuments ? each : JSON.stringify(each)))}]`;
 }
 
 /** A page that was opened with a password in its address may not fetch a relative one. @param {string} path */
@@ -44,7 +43,7 @@ let lastMark = 0;
  * @returns {Promise<Answer>}
  */
 export async function run(sql, { params = [], readOnly = true, once = false, signal } = {}) {
-  const response = await fetch(address(`v1/sql?default_transaction_read_only=${readOnly}`), {
+  const response = await fetch(address(`v1/sql?json=text&default_transaction_read_only=${readOnly}`), {
     method: "POST",
     headers: { "Content-Type": "application/json", ...(once ? { "Dunlin-Once": `${PAGE_ID}:${++lastMark}` } : {}) },
     body: JSON.stringify({ sql, params }),

@@ -3,7 +3,7 @@ import { address, parseExactly, repeat, run, toCell, toTypedCell } from "./api.j
 import { badge, html, show } from "./dom.js";
 import { counted, millis } from "./format.js";
 import { LiveRows } from "./live-rows.js";
-import { mayChange, startsWithQuery } from "./statement.js";
+import { mayChange, mayRepeat } from "./statement.js";
 
 const DRAW_MILLIS = 400;
 
@@ -31,12 +31,19 @@ const failure = ({ code, message, detail }, kind = "failure", place = null) =>
 /** @param {HTMLElement} status @param {string} text @param {string} word @param {"good" | "warn" | "bad"} tone */
 const label = (status, text, word, tone) => show(status, html("span", "muted", text), badge(word, tone));
 
-/** The columns and key that a path gives now, or nothing if it is refused. @param {string} path @returns {Promise<string | undefined>} */
+/** The same subscription from now on. @param {string} path */
+const fromNow = (path) => `${path.replace(/&after=\d+|&snapshot=false/, "")}&snapshot=false`;
+
+/**
+ * The columns and key that a path gives now. It is empty if the path is refused, and missing if the node cannot say.
+ * @param {string} path
+ * @returns {Promise<string | undefined>}
+ */
 function describe(path) {
-  const probe = new EventSource(address(`${path.split("&")[0]}&snapshot=false`));
+  const probe = new EventSource(address(fromNow(path)));
   return new Promise((resolve) => {
     probe.addEventListener("columns", ({ data }) => resolve(data));
-    probe.onerror = () => resolve(undefined);
+    probe.onerror = () => resolve(probe.readyState === EventSource.CLOSED ? "" : undefined);
   }).finally(() => probe.close());
 }
 
@@ -65,7 +72,7 @@ export function subscribe(path, outlet, notice) {
     subscribe(path.replace(/&after=\d+/, "&snapshot=false"), outlet, STARTED_OVER);
   }
 
-  /** A subscription carries on with its first columns when others are added or renamed. */
+  /** A subscription carries on with its first columns when others are added or renamed, and through a rename. */
   async function checkColumns() {
     describedAt = Infinity;
     if (((await describe(path)) ?? description) !== description) startOver();
@@ -102,9 +109,7 @@ export function subscribe(path, outlet, notice) {
     if (!view) return;
     for (const row of data.split("\n").slice(0, -1).map(parseExactly)) {
       const { columns, key } = view;
-      const cells = columns.map((column) =>
-        toTypedCell(column, row[column.name], (...at) => `_json_null:${column.name}${at.map((n) => `[${n}]`)}` in row),
-      );
+      const cells = columns.map((column) => toTypedCell(column, row[column.name]));
       const keyCells = key?.map((name) => cells[columns.findIndex((column) => column.name === name)]);
       view.rows.change(row._op, cells, keyCells ?? null, row._cause);
     }
@@ -133,7 +138,7 @@ export function subscribe(path, outlet, notice) {
 }
 
 /**
- * Runs any text once. A lone query then runs again each second.
+ * Runs any text once. A lone query with no effect then runs again each second.
  * @param {string} text
  * @param {AbortSignal} giveUp ends the wait for the first answer
  * @param {Outlet} outlet
@@ -148,10 +153,11 @@ export async function execute(text, giveUp, { output, status, signal }, locate) 
   const tables = results.map((result) => result.columns && table(new LiveRows(result.columns), result));
   const remarks = html("div");
   /** @param {import("./api.js").Answer} answer */
-  const remark = ({ warnings = [], error }) =>
+  const remark = ({ warnings = [], notices = [], error }) =>
     show(
       remarks,
       ...warnings.map((warning) => failure(warning, "warning")),
+      ...notices.map((notice) => html("p", "warning", notice)),
       error ? failure(error, "failure", error.position ? locate(Number(toCell(error.position))) : null) : null,
     );
   remark(first);
@@ -163,7 +169,7 @@ export async function execute(text, giveUp, { output, status, signal }, locate) 
   show(output, remarks, ...parts);
   show(status, html("span", "muted", millis(tookMillis)));
   const [live] = tables;
-  if (error || results.length !== 1 || !live || !startsWithQuery(text)) return error;
+  if (error || results.length !== 1 || !live || !mayRepeat(text)) return error;
 
   /** @param {import("./api.js").Answer} answer */
   const summarize = ({ results, version }) =>
@@ -172,13 +178,13 @@ export async function execute(text, giveUp, { output, status, signal }, locate) 
   const onStale = () => label(status, summary, "stale", "bad");
   const refresh = async () => {
     const next = await run(text, { signal });
-    const { columns, rows, json_nulls } = next.results?.[0] ?? {};
+    const { columns, rows } = next.results?.[0] ?? {};
     if (JSON.stringify(columns ?? results[0].columns) !== JSON.stringify(results[0].columns)) {
       throw new Error("The query's columns have changed. Run it again.");
     }
     remark(next);
     if (!rows || next.error) return onStale();
-    table(live, { columns, rows, json_nulls });
+    table(live, { columns, rows });
     summary = summarize(next);
     if (next.warnings?.some(({ message }) => message.startsWith("stale"))) onStale();
     else label(status, summary, "live", "good");
@@ -214,13 +220,8 @@ function caveat({ results = [], error }, place) {
 }
 
 /** @param {LiveRows} live @param {Omit<import("./api.js").Result, "command">} result */
-function table(live, { columns = [], rows = [], json_nulls = [] }) {
-  const nulls = new Set(json_nulls.map((place) => JSON.stringify(place)));
-  live.replaceAll(
-    rows.map((row, r) =>
-      columns.map((column, c) => toTypedCell(column, row[c], (...at) => nulls.has(JSON.stringify([r, c, ...at])))),
-    ),
-  );
+function table(live, { columns = [], rows = [] }) {
+  live.replaceAll(rows.map((row) => columns.map((column, c) => toTypedCell(column, row[c]))));
   live.draw();
   return live;
 }

@@ -36,12 +36,17 @@ function firstWord(text) {
 /** @param {string} token */
 const unquoted = (token) => (token.startsWith('"') ? token.slice(1, -1).replaceAll('""', '"') : token);
 
-/** @param {string} text */
-export const startsWithQuery = (text) => ["select", "with", "table", "values"].includes(firstWord(text));
+/** The one function with an effect outside its session. No view or user's function can call it. */
+const EFFECT = /\bpg_cancel_backend\b/i;
+
+/** Whether it starts with a query, and has no effect that a read-only transaction allows. @param {string} text */
+export const mayRepeat = (text) =>
+  ["select", "with", "table", "values"].includes(firstWord(text)) && !EFFECT.test(text);
 
 /** It errs towards yes, as for a word inside a string. @param {string} text */
 export const mayChange = (text) =>
-  /\b(?:insert|update|delete|truncate|copy|create|alter|drop|grant|revoke|reassign|comment)\b/i.test(text);
+  /\b(?:insert|update|delete|truncate|copy|create|alter|drop|grant|revoke|reassign|comment)\b/i.test(text) ||
+  EFFECT.test(text);
 
 /** The path that follows a lone SUBSCRIBE. Any other text is for the node to judge. @param {string} text */
 export function subscriptionPath(text) {
@@ -56,5 +61,5 @@ export function subscriptionPath(text) {
   if (!options || !NAME.test(schema) || !NAME.test(name)) return null;
   const prefix = unquoted(schema) === "public" ? "" : `${unquoted(schema)}.`;
   const query = options[1] ? `&after=${options[1]}` : options[2] ? "&snapshot=false" : "";
-  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true${path}${query}`;
+  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true&json=text${path}${query}`;
 }

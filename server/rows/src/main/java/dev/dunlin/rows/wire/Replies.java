@@ -25,6 +25,11 @@ public interface Replies {
 
   void notice(String text);
 
+  /** False if the client gets all replies only at the end, when a notice of progress is no news. */
+  default boolean showsProgress() {
+    return true;
+  }
+
   /** Called after each row. */
   void flushIfFull() throws IOException;
 

@@ -83,6 +83,7 @@ final class Events implements Replies {
     showsCause = parameters.remove("cause", "true");
     parameters.remove("cause", "false");
     parameters.remove(AFTER);
+    json.takeForm(parameters);
     String options =
         position.map(Events::after).orElse(beginsAtProgress ? " WITHOUT SNAPSHOT" : "")
             + (showsCause ? " WITH (cause)" : "");
@@ -182,7 +183,7 @@ final class Events implements Replies {
     endColumns();
     out.writeRaw("data: ").writeStartObject();
     for (int c = 0; c < (isProgress ? LABEL_COLUMNS : fields.size()); c++) {
-      JsonCells.writeField(fields.get(c), rows.column(c).cell(row), zone, json.out);
+      JsonCells.writeField(json.form(fields.get(c)), rows.column(c).cell(row), zone, json.out);
     }
     out.writeEndObject().writeRaw("\n");
     if (isProgress) {

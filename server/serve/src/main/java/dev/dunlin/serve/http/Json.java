@@ -2,12 +2,14 @@ package dev.dunlin.serve.http;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import dev.dunlin.rows.room.ClientMemory;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -34,6 +36,21 @@ final class Json {
   final JsonGenerator out =
       JsonMapper.shared().writer().withRootValueSeparator("").createGenerator(open);
   private final List<byte[]> parts = new ArrayList<>();
+
+  private boolean hasDocumentsAsText;
+
+  /** Takes out the parameter {@code json=text}, under which a document is sent as a string. */
+  void takeForm(Map<String, String> parameters) {
+    hasDocumentsAsText = parameters.remove("json", "text");
+  }
+
+  /** The column as its cells are to be written. */
+  Field form(Field column) {
+    Type type = column.type();
+    return hasDocumentsAsText && type.element().isJson()
+        ? new Field(column.name(), type.isArray() ? Type.arrayOf(Type.TEXT) : Type.TEXT, column.nullable())
+        : column;
+  }
 
   boolean isFull() {
     return open.size() >= PART_BYTES;

@@ -3,6 +3,7 @@ package dev.dunlin.serve.http;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Type;
 import dev.dunlin.rows.json.JsonCells;
 import dev.dunlin.rows.json.JsonNulls;
 import dev.dunlin.rows.room.ClientMemory;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -25,6 +27,7 @@ final class Results implements Replies {
   private final Json json = new Json();
   private final JsonGenerator out = json.out;
   private final List<SqlException> warnings = new ArrayList<>();
+  private final List<String> notices = new ArrayList<>();
   private @Nullable SqlException failure;
   private boolean isInRows;
   private int rowCount;
@@ -35,6 +38,10 @@ final class Results implements Replies {
   Results(ClientMemory.Share memory) {
     this.memory = memory;
     out.writeStartObject().writeArrayPropertyStart("results");
+  }
+
+  void takeForm(Map<String, String> parameters) {
+    json.takeForm(parameters);
   }
 
   @Override
@@ -51,8 +58,9 @@ final class Results implements Replies {
     out.writeStartArray();
     for (int c = 0; c < fields.size(); c++) {
       Object cell = rows.column(c).cell(row);
-      JsonCells.write(fields.get(c).type(), cell, zone, json.out);
-      for (int place : JsonNulls.placesIn(fields.get(c).type(), cell)) {
+      Type type = json.form(fields.get(c)).type();
+      JsonCells.write(type, cell, zone, json.out);
+      for (int place : JsonNulls.placesIn(type, cell)) {
         memory.take(JSON_NULL_BYTES);
         jsonNulls.add(
             place == JsonNulls.WHOLE ? new int[] {rowCount, c} : new int[] {rowCount, c, place});
@@ -86,9 +94,17 @@ final class Results implements Replies {
     }
   }
 
-  /** Notices tell of progress, which is no news at the end. */
   @Override
-  public void notice(String text) {}
+  public void notice(String text) {
+    if (notices.size() < WARNINGS_MAX) {
+      notices.add(text);
+    }
+  }
+
+  @Override
+  public boolean showsProgress() {
+    return false;
+  }
 
   @Override
   public void flushIfFull() {
@@ -107,6 +123,9 @@ final class Results implements Replies {
     }
     out.writeEndArray().writeNumberProperty("version", version);
     json.writeWarnings(warnings);
+    if (!notices.isEmpty()) {
+      out.writePOJOProperty("notices", notices);
+    }
     if (error != null) {
       out.writePOJOProperty("error", Failures.json(error));
     }

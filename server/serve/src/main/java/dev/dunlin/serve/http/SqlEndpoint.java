@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -56,9 +57,11 @@ final class SqlEndpoint {
         ClientMemory.Share output = sessions.memory().open("this result")) {
       Call call = read(exchange, input);
       AtMostOnce.check(exchange, sessions);
+      Map<String, String> parameters = exchange.parameters();
       Results results = new Results(output);
+      results.takeForm(parameters);
       try (Session session =
-          sessions.open(exchange, exchange.parameters(), results, sessions.checkingPresence())) {
+          sessions.open(exchange, parameters, results, sessions.checkingPresence())) {
         Attempt.errorOf(
                 () -> {
                   run(call, session);

@@ -102,7 +102,7 @@ final class PendingDefinition {
                 state -> state instanceof ViewState.Building && names.contains(state.view().name()))
             .mapToDouble(state -> ((ViewState.Building) state).progress())
             .min();
-    if (progress.isPresent()) {
+    if (progress.isPresent() && session.replies().showsProgress()) {
       session.notice(
           "building \"%s\": %d%% done"
               .formatted(names.getFirst(), (int) (100 * progress.getAsDouble())));
