@@ -47,7 +47,7 @@ public final class WebhookSink {
   private static final int TOO_LARGE = 413;
 
   /** The JDK's client refuses a 204 that announces a body, and gives the status only so. */
-  private static final String ANSWERED_204 = "with 204 response";
+  private static final String ANSWERED_204 = "java.io.IOException: unexpected content length header with 204 response";
 
   private final SinkHost host;
   private final SinkFeed feed;
@@ -247,10 +247,10 @@ public final class WebhookSink {
             });
     var _ =
         exchange.exceptionally(failure -> {
-          if (String.valueOf(failure.getCause()).contains(ANSWERED_204)) {
+          if (String.valueOf(failure.getCause()).equals(ANSWERED_204)) {
             status.complete(204);
           } else {
-            status.completeExceptionally(failed("did not answer: " + failure.getCause()));
+            status.completeExceptionally(failed("did not answer: " + JsonEndpoint.withoutAnswer(failure)));
           }
           return null;
         });

@@ -6,6 +6,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -13,14 +14,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -93,6 +97,22 @@ public final class JsonEndpoint implements AutoCloseable {
     }
   }
 
+  /**
+   * Says why an exchange has failed. The JDK's messages quote what the other side has sent, which
+   * may echo the request's secrets. So only those of the socket and of TLS are shown, since they
+   * are about no text of HTTP.
+   */
+  public static String withoutAnswer(Throwable failure) {
+    return switch (failure) {
+      case CompletionException _, ExecutionException _ when failure.getCause() != null ->
+          withoutAnswer(failure.getCause());
+      case SocketException _, SSLHandshakeException _, HttpTimeoutException _ -> failure.toString();
+      default ->
+          "the connection ended with no valid HTTP answer (%s)"
+              .formatted(failure.getClass().getSimpleName());
+    };
+  }
+
   public JsonNode get(String path) throws IOException {
     return send(HttpRequest.newBuilder(URI.create(url + path)));
   }
@@ -123,7 +143,7 @@ public final class JsonEndpoint implements AutoCloseable {
     } catch (TimeoutException _) {
       throw new IOException("it has not answered in %d s".formatted(ANSWER_SECONDS));
     } catch (ExecutionException failure) {
-      throw new IOException(failure.getCause());
+      throw new IOException(withoutAnswer(failure));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new CancellationException();
