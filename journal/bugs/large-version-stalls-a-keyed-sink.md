@@ -12,6 +12,8 @@
 
 **Cost.** About 8 MiB at most during such a version.
 
-## What is left
+## What was left
 
 A version still takes a refill if a value comes back, if it deletes more values than fit (some 70,000 short ones), or if equal values of the referred column can differ in text, as floats do. With no `TEMPORARY` that stalls while another table's row refers: `large_version_stalls_a_keyed_sink`.
+
+**Closed** by [a rule for targets](../sink-targets.md), which refuses this set-up. The code and the tests named above went with it.

@@ -22,7 +22,9 @@ A table that only a view's trigger writes was not seen. A refill could not put i
 
 **Cost.** A view that only takes inserts, and shows none, no longer serves as a target.
 
-## What is left
+## What was left
 
 PostgreSQL records no dependency on a table that a function's text reads. If the view reads its table only so, a truncate is noticed only once the sink misses a row. `sink_misses_a_triggers_table` shows it.
 The tables could be learned from the session's locks, but only by running that function before each delivery. That was not built.
+
+**Closed** by [a rule for targets](../sink-targets.md), which refuses this set-up. The code and the tests named above went with it.

@@ -32,10 +32,12 @@ A seeded comparison with PostgreSQL 15, which is not kept, ran 600 versions thro
 
 **Cost.** Those refills, and one for each version that shifts a unique value. One more round trip for a version that deletes from a table which refers to itself. The sink's transactions turn `jit` off.
 
-## What is left
+## What was left
 
 - `keyless_ranks_stall_a_sink`: if a row refers to one of the changed rows, they cannot be deleted. A swap then has no way at all, and a shift would need its updates in order. `5074c773` lost the referring rows.
   In a table that refers to itself and has columns of its own, a child counts as such a row.
 - `sink_stalls_when_a_boss_leaves`: a blocked delete gets 32 passes and 4 MiB of statements, and waits for the updates. A ring of parents, or a child that takes its parent's unique value, needs a refill, and that may need `TEMPORARY`.
 - `keyless_update_cascades_from_a_serial`: no pair is found by a column that the relation lacks. Pairing by `key` was the attempt at that.
   With `key = 'card'`, a correction of one alert and its replacement by another are the same delete and insert. One must keep the notes and the other must not, so no rule is right for both. A stall would stop the second, which works today.
+
+**Closed** by [a rule for targets](../sink-targets.md), which refuses this set-up. The code and the tests named above went with it.

@@ -9,3 +9,5 @@
 **Not fixed.** No code was tried. That fix stays, since the bug before it lost rows.
 
 **Test.** `swap_stalls_under_row_security`, which is expected to fail.
+
+**Closed** by [a rule for targets](../sink-targets.md), which refuses this set-up. The code and the tests named above went with it.

@@ -12,7 +12,9 @@
 
 **Cost.** A refill that needs the later ways makes one more attempt first.
 
-## What is left
+## What was left
 
 `tables_that_refer_to_each_other_stall`: a delete that does cascade back takes a refill, even if the same version makes the same changes. So does any delete in such a cycle if `track_counts` is off. With no `TEMPORARY`, that refill may stall.
 A count cannot tell these from damage. Holding all deletes until after the updates was weighed and not tried: an update that takes a deleted row's unique value would then stall instead.
+
+**Closed** by [a rule for targets](../sink-targets.md), which refuses this set-up. The code and the tests named above went with it.

@@ -15,3 +15,5 @@
 - It missed a row that refers to its own old value, a generated column, and a cascade that returns by a second table.
 
 Counting the changed rows was weighed too. A trigger that updates the table would then cost a refill at every delivery.
+
+**Closed** by [a rule for targets](../sink-targets.md), which refuses this set-up. The code and the tests named above went with it.

@@ -119,7 +119,10 @@ final class SqlCommand implements Callable<Integer> {
     if (source.file == null) {
       byte[] sql = requireNonNull(source.sql).getBytes(StandardCharsets.UTF_8);
       return shell.run(
-          Script.of(new ByteArrayInputStream(sql)), "", () -> isInputAFile() ? CopyData.of(System.in) : CopyData.ofPipe(System.in), true);
+          Script.of(new ByteArrayInputStream(sql)),
+          "",
+          () -> isInputAFile() ? CopyData.of(System.in) : CopyData.ofPipe(System.in),
+          true);
     }
     try (InputStream bytes = Files.newInputStream(source.file)) {
       return run(shell, bytes, source.file.toString(), Files.isRegularFile(source.file));

@@ -127,7 +127,7 @@ class SinksBeyondKafkaTest {
     String all = "SELECT * FROM @_v ORDER BY id";
     awaitSameThere(all);
     pair.there(
-        "CREATE TABLE notes (id INT REFERENCES @_v (id) ON DELETE CASCADE); INSERT INTO notes VALUES (1), (2), (3)");
+        "CREATE TABLE notes (id INT REFERENCES @_v (id)); INSERT INTO notes VALUES (1), (2)");
     pair.here("UPDATE @ SET n = 0 WHERE id = 2");
     awaitStall("is in error");
     assertThat(pair.there("SELECT version > 0 FROM dunlin_sinks")).containsExactly("t");
@@ -137,27 +137,139 @@ class SinksBeyondKafkaTest {
     assertThat(pair.there("TABLE notes")).containsExactly("1", "2");
   }
 
-  @Test
-  void anUpdateOfARowWithNoKeyDoesNotCascade() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT, boss INT, n INT); INSERT INTO @ VALUES (1, NULL, 0), (2, 1, 0)");
-    pair.there(
-        "CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON DELETE CASCADE, n INT)");
-    pair.sinkToTable("@", ", key = 'id'");
-    String all = "SELECT * FROM @ ORDER BY id";
-    awaitSameThere(all);
-    pair.there(
-        "CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
-    pair.here("UPDATE @ SET n = 1 WHERE id = 1");
-    awaitSameThere(all);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE kept (id INT, boss INT); CREATE VIEW @ AS TABLE kept",
+        "CREATE MATERIALIZED VIEW @ AS SELECT 1 AS id, 1 AS boss LIMIT 0",
+        "CREATE TABLE @ (id INT, boss INT); CREATE RULE r AS ON DELETE TO @ DO INSTEAD NOTHING",
+        "CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON UPDATE CASCADE)",
+        "CREATE TABLE @ (id INT, boss INT, own SERIAL UNIQUE); CREATE TABLE notes (own INT REFERENCES @ (own) ON DELETE SET NULL)",
+        "CREATE TABLE bosses (id INT PRIMARY KEY); CREATE TABLE @ (id INT, boss INT REFERENCES bosses ON DELETE CASCADE)",
+        "CREATE TABLE @ (id INT, boss INT); CREATE TABLE heir (UNIQUE (id)) INHERITS (@); CREATE TABLE notes (id INT REFERENCES heir (id) ON UPDATE SET DEFAULT)",
+        """
+        CREATE TABLE staff (id INT PRIMARY KEY, boss INT) PARTITION BY RANGE (id); CREATE TABLE @ PARTITION OF staff DEFAULT;
+        CREATE TABLE notes (id INT REFERENCES staff ON DELETE CASCADE)\
+        """,
+        """
+        CREATE FOREIGN DATA WRAPPER w; CREATE SERVER s FOREIGN DATA WRAPPER w;
+        CREATE TABLE @ (id INT, boss INT) PARTITION BY RANGE (id); CREATE FOREIGN TABLE far PARTITION OF @ DEFAULT SERVER s\
+        """
+      })
+  void aTargetWhereAWriteCouldReachOtherRowsIsRefused(String target) throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, boss INT)");
+    pair.there(target);
+    assertThatThrownBy(() -> pair.sinkToTable("@", ""))
+        .hasMessageContaining("a sink cannot write to")
+        .hasMessageMatching("(?s).*(Drop the|ordinary table).*");
+    assertThat(pair.here("TABLE dunlin.sinks")).isEmpty();
+  }
 
-    // The same in a refill.
-    pair.here("ALTER TABLE @ ADD m INT");
-    pair.awaitSink("@_s", "stalled", "");
-    pair.here("UPDATE @ SET n = 2 WHERE id = 1");
-    pair.there("ALTER TABLE @ ADD m INT");
+  @Test
+  void aTargetThatBecomesUnsafeStallsItWithItsRowsAndItsPosition() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1), (2)");
+    pair.sinkToTable("@", "");
+    String all = "TABLE @ ORDER BY id";
+    awaitSameThere(all);
+    List<String> stream = pair.there("SELECT stream FROM dunlin_sinks");
+    pair.there(
+        "CREATE TABLE notes (id INT CONSTRAINT acts REFERENCES @ (id) ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
+    pair.here("DELETE FROM @ WHERE id = 1");
+    awaitStall("foreign key acts of notes");
+    assertThat(pair.there(all)).containsExactly("1", "2");
+    assertThat(pair.there("SELECT stream FROM dunlin_sinks")).isEqualTo(stream);
+    pair.there("ALTER TABLE notes DROP CONSTRAINT acts");
     awaitSameThere(all);
     assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  @Test
+  void aRuleThatComesWhileADeliveryWaitsIsSeenAtAnyDefaultIsolation() throws Exception {
+    pair.there(
+        "ALTER DATABASE %s SET default_transaction_isolation = 'repeatable read'"
+            .formatted(pair.login("PGDATABASE")));
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1)");
+    pair.sinkToTable("@", "");
+    awaitSameThere("TABLE @");
+    pair.there("CREATE TABLE notes AS SELECT 1 AS id");
+    try (Connection other = pair.connectThere()) {
+      Rig.rows(
+          other, pair.named("BEGIN; CREATE RULE r AS ON DELETE TO @ DO ALSO DELETE FROM notes"));
+      pair.here("DELETE FROM @");
+      String waits = "SELECT count(*) FROM pg_locks WHERE relation = '@'::regclass AND NOT granted";
+      Rig.await(() -> pair.there(waits), List.of("1"));
+      Rig.rows(other, "COMMIT");
+    }
+    awaitStall("Drop the rule");
+    assertThat(pair.there("TABLE notes")).containsExactly("1");
+  }
+
+  @Test
+  void aTableThatTakesTheNameOfARefusedViewKeepsItsRows() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1)");
+    pair.sinkToTable("@", "");
+    awaitSameThere("TABLE @");
+    pair.there("ALTER TABLE @ RENAME TO kept; CREATE VIEW @ AS TABLE kept");
+    pair.here("INSERT INTO @ VALUES (2)");
+    awaitStall("not an ordinary table");
+    pair.there(
+        "DROP VIEW @; ALTER TABLE kept RENAME TO @; ALTER TABLE @ ADD own INT; UPDATE @ SET own = 7");
+    Rig.await(() -> pair.there("TABLE @ ORDER BY id"), List.of("1|7", "2|null"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT", "UPDATE", "DELETE"})
+  void aWriteThatATriggerSkipsStallsIt(String kind) throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 0), (2, 0)");
+    pair.sinkToTable("@", "");
+    String all = "TABLE @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there(
+        """
+        CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN CASE WHEN coalesce(new.id, old.id) > 3 THEN new END; END';
+        CREATE TRIGGER skip BEFORE %s ON @ FOR EACH ROW EXECUTE FUNCTION skip()\
+        """
+            .formatted(kind));
+    pair.here(
+        "BEGIN; DELETE FROM @ WHERE id = 1; UPDATE @ SET n = 1; INSERT INTO @ VALUES (3, 0), (4, 0); COMMIT");
+    awaitStall("did not take the whole snapshot");
+    assertThat(pair.there(all)).containsExactly("1|0", "2|0");
+    pair.there("DROP TRIGGER skip ON @");
+    awaitSameThere(all);
+  }
+
+  @Test
+  void rowsThatAPolicyHidesFromItStallIt() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1), (2)");
+    pair.there(
+        "CREATE TABLE @ (id INT); ALTER TABLE @ ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON @ USING (id = 1) WITH CHECK (true)");
+    sinkWithNoTemporaryTables("");
+    awaitStall("did not take the whole snapshot");
+    assertThat(pair.there("TABLE @")).isEmpty();
+  }
+
+  @Test
+  void aSwapStallsItRatherThanWipeAColumnThatOnlyTheTableHas() throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, rank INT CONSTRAINT u UNIQUE, note TEXT)");
+    pair.sinkToTable("@", "");
+    String all = "SELECT id, rank FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there("UPDATE @ SET note = 'seen'");
+    pair.here("UPDATE @ SET rank = 3 - rank");
+    awaitStall("DEFERRABLE");
+    pair.there("ALTER TABLE @ DROP CONSTRAINT u, ADD UNIQUE (rank) DEFERRABLE");
+    awaitSameThere(all);
+    assertThat(pair.there("SELECT note FROM @")).containsExactly("seen", "seen");
+  }
+
+  @Test
+  void aLargeFirstSnapshotArrivesInATableThatRefersToItself() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, boss INT); INSERT INTO @ SELECT i, 20001 - i FROM generate_series(1, 20000) i");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @)");
+    pair.sinkToTable("@", "");
+    awaitSameThere("SELECT count(*), sum(boss) FROM @");
   }
 
   @ParameterizedTest
@@ -175,61 +287,17 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
-  void rowsThatOnlyShareTheSinksKeyAreNotPaired() throws Exception {
-    pair.here("CREATE TABLE @ (id INT, card INT); INSERT INTO @ VALUES (1, 7), (2, 7)");
-    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, card INT)");
-    pair.sinkToTable("@", ", key = 'card'");
-    String all = "SELECT * FROM @ ORDER BY id";
-    awaitSameThere(all);
-    pair.there(
-        "CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO notes VALUES (1), (2)");
-    pair.here("BEGIN; DELETE FROM @ WHERE id = 1; INSERT INTO @ VALUES (3, 7); COMMIT");
-    awaitSameThere(all);
-    assertThat(pair.there("TABLE notes")).containsExactly("2");
-  }
-
-  @Test
-  void aDeleteThatWouldCascadeToRowsThatStayStallsIt() throws Exception {
-    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, boss INT); INSERT INTO @ VALUES (1, 1), (2, 1)");
-    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON DELETE CASCADE)");
-    pair.sinkToTable("@", "");
-    String all = "SELECT * FROM @ ORDER BY id";
-    awaitSameThere(all);
-    pair.here("DELETE FROM @ WHERE id = 1");
-    awaitStall("refers to one that is gone");
-    pair.here("INSERT INTO @ VALUES (1, NULL)");
-    awaitSameThere(all);
-  }
-
-  @Test
-  void parentsLeaveWithTheirChildrenAndNeedNoRefill() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT, boss INT); INSERT INTO @ SELECT i, i, CASE WHEN i > 10 THEN i - 10 END FROM generate_series(1, 30) i");
-    pair.there(
-        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, boss INT REFERENCES @ ON DELETE SET NULL)");
-    pair.sinkToTable("@", "");
-    String all = "SELECT * FROM @ ORDER BY id";
-    awaitSameThere(all);
-    pair.here(
-        "BEGIN; UPDATE @ SET boss = NULL WHERE id > 20; DELETE FROM @ WHERE id <= 20; INSERT INTO @ VALUES (40, 1, NULL); COMMIT");
-    awaitSameThere(all);
-    assertThat(pair.here("SELECT count(last_error) FROM dunlin.sinks")).containsExactly("0");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"ON DELETE CASCADE", ""})
-  void aRefillReusesUniqueValuesInATableThatRefersToItself(String action) throws Exception {
+  void aRefillReusesUniqueValuesInATableThatRefersToItself() throws Exception {
     pair.here(
         "CREATE TABLE @ (id INT PRIMARY KEY, desk INT, boss INT); INSERT INTO @ VALUES (1, 1, NULL), (2, 2, 1), (3, 3, 2), (4, 4, 3)");
     pair.there(
-        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, boss INT REFERENCES @ %s); CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE)"
-            .formatted(action));
+        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, boss INT REFERENCES @); CREATE TABLE notes (id INT REFERENCES @)");
     pair.sinkToTable("@", "");
     String all = "SELECT * FROM @ ORDER BY id";
     awaitSameThere(all);
     pair.here("UPDATE @ SET desk = 5 - desk WHERE id IN (2, 3)");
     awaitSameThere(all);
-    pair.there("INSERT INTO notes VALUES (1), (2), (4)");
+    pair.there("INSERT INTO notes VALUES (2), (4)");
     pair.here(
         "BEGIN; DELETE FROM @ WHERE id = 1; INSERT INTO @ VALUES (5, 3, NULL); UPDATE @ SET desk = 1, boss = 5 WHERE id = 2; COMMIT");
     awaitSameThere(all);
@@ -237,10 +305,10 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
-  void rowsWithNoKeySwapAUniqueValueUnlessThatWouldCascade() throws Exception {
+  void rowsWithNoKeySwapAUniqueValueWhileOthersReferToThem() throws Exception {
     pair.here("CREATE TABLE @ (id INT, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2), (3, 3)");
     pair.there(
-        "CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE)");
+        "CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE TABLE notes (id INT REFERENCES @)");
     pair.sinkToTable("@", ", key = 'id'");
     String all = "SELECT * FROM @ ORDER BY id";
     awaitSameThere(all);
@@ -248,31 +316,8 @@ class SinksBeyondKafkaTest {
     pair.here("UPDATE @ SET rank = 3 - rank WHERE id < 3");
     awaitSameThere(all);
     pair.here("UPDATE @ SET rank = 4 - rank WHERE id > 1");
-    awaitStall("duplicate");
-    pair.here("UPDATE @ SET rank = id + 10");
     awaitSameThere(all);
     assertThat(pair.there("TABLE notes")).containsExactly("3");
-  }
-
-  @Test
-  void aDeleteThatCascadesBackByAnotherTableStallsIt() throws Exception {
-    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, team INT); INSERT INTO @ VALUES (1, NULL)");
-    pair.there(
-        """
-        CREATE TABLE @ (id INT PRIMARY KEY, team INT);
-        CREATE TABLE teams (id INT PRIMARY KEY, lead INT REFERENCES @ ON DELETE CASCADE);
-        ALTER TABLE @ ADD FOREIGN KEY (team) REFERENCES teams ON DELETE SET NULL\
-        """);
-    pair.sinkToTable("@", "");
-    String all = "SELECT * FROM @ ORDER BY id";
-    awaitSameThere(all);
-    pair.there("INSERT INTO teams VALUES (7, 1)");
-    pair.here("INSERT INTO @ VALUES (2, 7)");
-    awaitSameThere(all);
-    pair.here("DELETE FROM @ WHERE id = 1");
-    awaitStall("refers to one that is gone");
-    pair.here("UPDATE @ SET team = NULL");
-    awaitSameThere(all);
   }
 
   @Test
@@ -282,105 +327,11 @@ class SinksBeyondKafkaTest {
     pair.sinkToTable("@", "");
     awaitSameThere("TABLE @");
     pair.there(
-        "CREATE TABLE mails (email TEXT REFERENCES @ (email) ON DELETE CASCADE); INSERT INTO mails VALUES ('a')");
+        "CREATE TABLE mails (email TEXT REFERENCES @ (email)); INSERT INTO mails VALUES ('a')");
     pair.there("VACUUM FULL @");
     pair.here("BEGIN; DELETE FROM @; INSERT INTO @ VALUES (2, 'a'); COMMIT");
     awaitSameThere("TABLE @");
     assertThat(pair.there("TABLE mails")).containsExactly("a");
-  }
-
-  @Test
-  void aVersionInPartsDoesNotCascadeFromAColumnThatMayBeNull() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT, n INT, note TEXT); INSERT INTO @ SELECT i, 0, repeat(md5(i::text), 8) FROM generate_series(1, 20000) i");
-    pair.there("CREATE TABLE @ (id INT UNIQUE, n INT, note TEXT)");
-    pair.sinkToTable("@", ", key = 'id'");
-    String sums = "SELECT count(*), sum(n) FROM @";
-    awaitSameThere(sums);
-    pair.there(
-        "CREATE TABLE notes (id INT PRIMARY KEY REFERENCES @ (id) ON DELETE CASCADE); INSERT INTO notes SELECT id FROM @ WHERE id % 10 = 0");
-    pair.here("UPDATE @ SET n = 1");
-    awaitSameThere(sums);
-    assertThat(pair.there("SELECT count(*) FROM notes")).containsExactly("2000");
-  }
-
-  @Test
-  void aNullInOneReferredColumnLetsNoUpdateCascadeFromAnother() throws Exception {
-    pair.here("CREATE TABLE @ (id INT, email TEXT, n INT); INSERT INTO @ VALUES (1, NULL, 0)");
-    pair.there(
-        """
-        CREATE TABLE @ (id INT PRIMARY KEY, email TEXT UNIQUE, n INT);
-        CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE, email TEXT REFERENCES @ (email) ON DELETE CASCADE)\
-        """);
-    pair.sinkToTable("@", ", key = 'id'");
-    awaitSameThere("TABLE @");
-    pair.there("INSERT INTO notes VALUES (1)");
-    pair.here("UPDATE @ SET n = 1");
-    awaitSameThere("TABLE @");
-    assertThat(pair.there("SELECT id FROM notes")).containsExactly("1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        """
-        CREATE TABLE staff (id INT PRIMARY KEY, rank INT) PARTITION BY RANGE (id);
-        CREATE TABLE @ PARTITION OF staff (UNIQUE (rank)) DEFAULT;
-        CREATE TABLE notes (id INT REFERENCES staff ON DELETE CASCADE) PARTITION BY RANGE (id);
-        CREATE TABLE all_notes PARTITION OF notes DEFAULT\
-        """,
-        """
-        CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE TABLE notes (id INT REFERENCES @);
-        CREATE RULE r AS ON DELETE TO @ DO ALSO DELETE FROM notes WHERE id = OLD.id\
-        """
-      })
-  void aSwapLosesNoReferringRowByAPartitionOrARule(String tables) throws Exception {
-    pair.here("CREATE TABLE @ (id INT PRIMARY KEY, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
-    pair.there(tables);
-    pair.sinkToTable("@", "");
-    awaitSameThere("TABLE @ ORDER BY id");
-    pair.there("INSERT INTO notes VALUES (1)");
-    pair.here("UPDATE @ SET rank = 3 - rank");
-    awaitStall("duplicate");
-    assertThat(pair.there("TABLE notes")).containsExactly("1");
-  }
-
-  @Test
-  void aLargeVersionNeedsARefillOnlyIfAReferredValueComesBack() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT PRIMARY KEY, email TEXT); INSERT INTO @ VALUES (1, 'a'), (2, 'b')");
-    pair.there(
-        "CREATE TABLE @ (id INT PRIMARY KEY, email TEXT UNIQUE); CREATE TABLE mails (email TEXT REFERENCES @ (email) ON DELETE CASCADE)");
-    pair.sinkToTable("@", "");
-    String sums = "SELECT count(*), sum(id) FROM @";
-    awaitSameThere(sums);
-    pair.there("INSERT INTO mails VALUES ('a'), ('b')");
-    String large =
-        "BEGIN; DELETE FROM @ WHERE id = %d; INSERT INTO @ SELECT i, 'u' || i FROM generate_series(%d, %2$d + 29999) i; %s; COMMIT";
-    pair.here(large.formatted(2, 10, "INSERT INTO @ VALUES (3, 'c')"));
-    awaitSameThere(sums);
-    assertThat(pair.here("SELECT count(last_error) FROM dunlin.sinks")).containsExactly("0");
-    pair.here(large.formatted(1, 50_000, "INSERT INTO @ VALUES (99999, 'a')"));
-    awaitSameThere(sums);
-    assertThat(pair.there("TABLE mails")).containsExactly("a");
-  }
-
-  @Test
-  void aRefillOfTablesThatReferToEachOtherPassesARule() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT PRIMARY KEY, desk INT, team INT); INSERT INTO @ VALUES (1, 1, NULL)");
-    pair.there(
-        """
-        CREATE TABLE @ (id INT PRIMARY KEY, desk INT UNIQUE, team INT); CREATE TABLE gone (id INT);
-        CREATE TABLE teams (id INT PRIMARY KEY, lead INT REFERENCES @ ON DELETE CASCADE);
-        ALTER TABLE @ ADD FOREIGN KEY (team) REFERENCES teams ON DELETE SET NULL;
-        CREATE RULE r AS ON DELETE TO @ DO ALSO INSERT INTO gone VALUES (OLD.id)\
-        """);
-    pair.sinkToTable("@", "");
-    awaitSameThere("TABLE @");
-    pair.there("VACUUM FULL @");
-    pair.here("BEGIN; DELETE FROM @; INSERT INTO @ VALUES (2, 1, NULL); COMMIT");
-    awaitSameThere("TABLE @");
   }
 
   @Test
@@ -401,7 +352,7 @@ class SinksBeyondKafkaTest {
   void aRefillMovesARowToItsNewParentBeforeItDeletesTheOld() throws Exception {
     pair.here(
         "CREATE TABLE @ (id INT PRIMARY KEY, boss INT); INSERT INTO @ VALUES (1, NULL), (2, 1), (3, 2), (4, 3)");
-    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @ ON DELETE CASCADE)");
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, boss INT REFERENCES @)");
     pair.sinkToTable("@", "");
     String all = "SELECT * FROM @ ORDER BY id";
     awaitSameThere(all);
@@ -433,51 +384,50 @@ class SinksBeyondKafkaTest {
     awaitSameThere(all);
   }
 
-  @Test
-  void aRefillNeedsTemporaryTablesOnlyIfDeletesWouldReachFurther() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE @ SET own = 7",
+        "CREATE FUNCTION see() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN old; END'; CREATE TRIGGER see AFTER DELETE ON @ EXECUTE FUNCTION see()"
+      })
+  void aRefillNeedsTemporaryTablesOnlyIfDeletesWouldLoseSomething(String stake) throws Exception {
     pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1), (2)");
-    pair.there(
-        """
-        CREATE TABLE @ (id INT PRIMARY KEY, a INT, b INT); CREATE USER @_writer PASSWORD '%s';
-        GRANT ALL ON SCHEMA public TO @_writer; GRANT ALL ON @ TO @_writer;
-        REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC\
-        """
-            .formatted(pair.login("PGPASSWORD"), pair.login("PGDATABASE")));
-    pair.here(
-        pair.sinkStatement("@_s", "@", "")
-            .replaceFirst("username = '.*?'", "username = '@_writer'"));
+    pair.there("CREATE TABLE @ (id INT PRIMARY KEY, a INT, b INT, own INT)");
+    sinkWithNoTemporaryTables("");
     awaitSameThere("SELECT id FROM @ ORDER BY id");
     pair.here("ALTER TABLE @ ADD a INT DEFAULT 3");
     awaitSameThere("SELECT id, a FROM @ ORDER BY id");
 
-    pair.there(
-        "CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
+    pair.there(stake);
     pair.here("ALTER TABLE @ ADD b INT DEFAULT 4");
     awaitStall("temporary");
-    assertThat(pair.there("TABLE notes")).containsExactly("1");
   }
 
   @Test
   void withNoTemporaryTablesAForeignKeyStallsItOnlyWhileARowRefers() throws Exception {
     pair.here("CREATE TABLE @ (id INT, rank INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
     pair.there(
-        """
-        CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE USER @_writer PASSWORD '%s';
-        CREATE TABLE notes (id INT REFERENCES @ ON DELETE CASCADE);
-        GRANT ALL ON SCHEMA public TO @_writer; GRANT ALL ON @ TO @_writer;
-        REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC\
-        """
-            .formatted(pair.login("PGPASSWORD"), pair.login("PGDATABASE")));
-    pair.here(
-        pair.sinkStatement("@_s", "@", ", key = 'id'")
-            .replaceFirst("username = '.*?'", "username = '@_writer'"));
+        "CREATE TABLE @ (id INT PRIMARY KEY, rank INT UNIQUE); CREATE TABLE notes (id INT REFERENCES @)");
+    sinkWithNoTemporaryTables(", key = 'id'");
     String all = "SELECT * FROM @ ORDER BY id";
     awaitSameThere(all);
     pair.there("INSERT INTO notes VALUES (1)");
     pair.here("UPDATE @ SET rank = 3 - rank");
-    awaitStall("temporary");
+    awaitStall("violates foreign key");
     assertThat(pair.there("DELETE FROM notes RETURNING id")).containsExactly("1");
     awaitSameThere(all);
+  }
+
+  private void sinkWithNoTemporaryTables(String more) throws Exception {
+    pair.there(
+        """
+        CREATE USER @_writer PASSWORD '%s'; GRANT ALL ON SCHEMA public TO @_writer; GRANT ALL ON @ TO @_writer;
+        REVOKE TEMPORARY ON DATABASE %s FROM PUBLIC\
+        """
+            .formatted(pair.login("PGPASSWORD"), pair.login("PGDATABASE")));
+    pair.here(
+        pair.sinkStatement("@_s", "@", more)
+            .replaceFirst("username = '.*?'", "username = '@_writer'"));
   }
 
   @Test
@@ -517,69 +467,15 @@ class SinksBeyondKafkaTest {
   }
 
   @Test
-  void anUpdatableViewWithADomainIsRefilledByTheDifference() throws Exception {
+  void aColumnOfADomainIsJudgedByItsBaseType() throws Exception {
     pair.here(
         "CREATE TABLE @ (id INT PRIMARY KEY, at TEXT); INSERT INTO @ VALUES (1, '2027-01-01T10:00:00Z'), (2, NULL)");
     pair.there(
-        """
-        CREATE DOMAIN whole AS timestamptz(0); CREATE DOMAIN moment AS whole;
-        CREATE TABLE stored (id INT PRIMARY KEY, at moment, n INT); CREATE VIEW @ AS SELECT id, at FROM stored\
-        """);
+        "CREATE DOMAIN whole AS timestamptz(0); CREATE DOMAIN moment AS whole; CREATE TABLE @ (id INT PRIMARY KEY, at moment)");
     pair.sinkToTable("@", "");
     awaitSameThere("SELECT id FROM @ ORDER BY id");
-    pair.there(
-        "CREATE TABLE notes (id INT REFERENCES stored ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
-    pair.here("ALTER TABLE @ ADD n INT DEFAULT 5");
-    pair.here("DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (3)");
-    pair.there("CREATE OR REPLACE VIEW @ AS TABLE stored");
-    awaitSameThere("SELECT id, n FROM @ ORDER BY id");
-    assertThat(pair.there("TABLE notes")).containsExactly("1");
     pair.here("UPDATE @ SET at = '2027-01-01T10:00:00.5Z'");
     awaitStall("would round");
-  }
-
-  @Test
-  void theTableUnderAViewIsFilledAgainAfterATruncate() throws Exception {
-    sinkThroughViews();
-    pair.there("TRUNCATE stored");
-    pair.here("INSERT INTO @ VALUES (3, 3)");
-    awaitSameThere("SELECT id, place FROM @ ORDER BY id");
-  }
-
-  @Test
-  void aViewThatHidesWhatItsTriggerWritesStallsItUntilItReadsThat() throws Exception {
-    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1)");
-    pair.there(
-        """
-        CREATE TABLE kept (id INT PRIMARY KEY); CREATE TABLE other (id INT); CREATE VIEW @ AS TABLE other;
-        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO kept VALUES (new.id); RETURN new; END';
-        CREATE TRIGGER keep INSTEAD OF INSERT ON @ FOR EACH ROW EXECUTE FUNCTION keep()\
-        """);
-    pair.sinkToTable("@", "");
-    awaitStall("does not show the rows");
-    assertThat(pair.there("TABLE kept")).isEmpty();
-    pair.there("CREATE OR REPLACE VIEW @ AS TABLE kept");
-    awaitSameThere("TABLE @");
-  }
-
-  @Test
-  void aRefillThroughAViewCascadesIntoNoOtherTable() throws Exception {
-    sinkThroughViews();
-    pair.there(
-        "CREATE TABLE notes (id INT REFERENCES stored ON DELETE CASCADE); INSERT INTO notes VALUES (1)");
-    pair.there("UPDATE stored SET place = -place; UPDATE stored SET place = 3 + place");
-    pair.here("ALTER TABLE @ ADD n INT");
-    awaitStall("duplicate");
-    assertThat(pair.there("TABLE notes")).containsExactly("1");
-  }
-
-  private void sinkThroughViews() throws Exception {
-    pair.here(
-        "CREATE TABLE @ (id INT PRIMARY KEY, place INT); INSERT INTO @ VALUES (1, 1), (2, 2)");
-    pair.there(
-        "CREATE TABLE stored (id INT PRIMARY KEY, place INT UNIQUE, n INT); CREATE VIEW middle AS TABLE stored; CREATE VIEW @ AS TABLE middle");
-    pair.sinkToTable("@", "");
-    awaitSameThere("SELECT id, place FROM @ ORDER BY id");
   }
 
   @Test
@@ -709,6 +605,31 @@ class SinksBeyondKafkaTest {
         }
       }
       pair.awaitSink("@_w", "running", "");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s\r\n\r\n",
+        "HTTP/1.1 200 OK\r\n%s: x\r\n\r\n",
+        "HTTP/1.1 204 No Content\r\nContent-Length: %s\r\n\r\n",
+        "with 204 response %s\r\n\r\n"
+      })
+  void aWebhooksBadAnswerIsAFailureThatShowsNoneOfItsText(String answer) throws Exception {
+    pair.here("CREATE TABLE @ (id INT PRIMARY KEY); INSERT INTO @ VALUES (1)");
+    try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      pair.here(
+          "CREATE SINK @_w FROM @ WITH (url = 'http://127.0.0.1:%d/hook?key=secret')"
+              .formatted(server.getLocalPort()));
+      try (Socket request = server.accept();
+          Scanner text = new Scanner(request.getInputStream(), UTF_8)) {
+        String requestLine = text.nextLine();
+        assertThat(text.findWithinHorizon("\"version\":\\d+}", 0)).isNotNull();
+        request.getOutputStream().write(answer.formatted(requestLine).getBytes(UTF_8));
+        awaitStall("the webhook did not answer");
+        assertThat(pair.here("TABLE dunlin.sinks").toString()).doesNotContain("secret");
+      }
     }
   }
 

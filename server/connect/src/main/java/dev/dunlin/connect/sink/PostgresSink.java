@@ -82,6 +82,7 @@ public final class PostgresSink {
     if (!exists(target.quotedName)) {
       target.create();
     }
+    var _ = TargetShape.read(target.quotedName, database);
     if (database.hasRows(target.quotedName) && !hasFilledTable()) {
       throw Option.DATABASE_TABLE.invalid(
           "The table has rows, which the sink would delete. Empty it first.");
@@ -108,11 +109,11 @@ public final class PostgresSink {
   private void follow(SinkHost host, Relation relation) throws SQLException {
     String writerName =
         "dunlin-%016x-%d".formatted(host.database().status().roster().cluster(), sink.id());
+    beginAs(writerName);
     // A node that stands still in a transaction would keep its locks for good.
     database.run(
         "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user AND pid <> pg_backend_pid()",
         writerName);
-    beginAs(writerName);
     if (host.reportedVersion() == 0) {
       takeEmptyTable();
     }
@@ -159,6 +160,9 @@ public final class PostgresSink {
   }
 
   private void beginAs(String writerName) throws SQLException {
+    // Whatever the database's default, a query must see what was committed while a lock was
+    // awaited.
+    database.run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
     // The driver gives a session this machine's zone, by which a TIMESTAMP would be shifted.
     // Rows are compared by their texts, so those need all digits of a float.
     // The queries of the catalog are costed so high that each delivery could compile them.
@@ -180,7 +184,7 @@ public final class PostgresSink {
       Changes first, SinkFeed feed, TableBookmark saved, SinkHost host, WriteWatch watch)
       throws SQLException {
     if (feed.isAtSnapshot()) {
-      target.beginSnapshot();
+      target.beginSnapshot(saved);
     }
     try (Spool inserts = host.database().newSpool()) {
       for (Optional<Changes> part = Optional.of(first);

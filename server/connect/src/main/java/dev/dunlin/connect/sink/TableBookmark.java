@@ -28,7 +28,11 @@ record TableBookmark(String stream, long version) {
     return Stream.of(stream.split("[:,]", -1)).skip(1).map(Integer::valueOf).toList();
   }
 
+  boolean isOutdated() {
+    return stream.startsWith(OUTDATED);
+  }
+
   TableBookmark outdated() {
-    return stream.startsWith(OUTDATED) ? this : new TableBookmark(OUTDATED + stream, version);
+    return isOutdated() ? this : new TableBookmark(OUTDATED + stream, version);
   }
 }

@@ -24,11 +24,6 @@ record TargetDatabase(Connection connection) {
     return run("SELECT 1 FROM %s LIMIT 1".formatted(quotedName)).isPresent();
   }
 
-  boolean isView(String quotedName) throws SQLException {
-    return run("SELECT 1 FROM pg_class WHERE oid = ?::regclass AND relkind = 'v'", quotedName)
-        .isPresent();
-  }
-
   String quoted(String name) throws SQLException {
     return connection.unwrap(PGConnection.class).escapeIdentifier(name);
   }

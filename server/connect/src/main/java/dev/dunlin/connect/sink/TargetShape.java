@@ -4,86 +4,84 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What PostgreSQL's catalog says of a sink's table.
  *
+ * <p>A sink can keep the table equal to its relation only if each of its writes changes the rows
+ * that it names, and no others. So the target must be made of ordinary tables, with no rule, and
+ * with no foreign key that has an action, to them or from them.
+ *
  * @param storage changes whenever the table may have lost its rows with no DELETE
- * @param cascades the foreign keys by which a delete from it changes other rows
- * @param cascadesBack whether a delete can reach its other rows by way of another table, or under a
- *     view. One that only sets columns there ends, unless something refers to those.
+ * @param seesDeletes whether a user's trigger fires at a delete
+ * @param hazard why the table is refused, and the safe way
  */
 record TargetShape(
     long oid,
     String storage,
     Map<String, Column> columns,
-    List<Cascade> cascades,
-    boolean cascadesBack) {
+    boolean seesDeletes,
+    @Nullable String hazard) {
   /**
-   * Begins a query. {@code parts} has its parameter, and all views, tables and partitions under it.
+   * {@code parts} has the table, its partitions and its heirs. A crash empties an unlogged table in
+   * place. It also resets the server's statistics. 8 is the bit of a trigger on deletes.
    */
-  static final String WITH_PARTS =
+  private static final String QUERY =
       """
       WITH RECURSIVE given (target) AS (SELECT ?::regclass), parts (part) AS (
-        SELECT target::oid FROM given
-        UNION SELECT below FROM parts, LATERAL (
-          SELECT relid::oid FROM pg_partition_tree(part)
-          UNION SELECT refobjid FROM pg_rewrite r JOIN pg_depend ON classid = r.tableoid AND objid = r.oid
-            WHERE ev_class = part AND ev_type = '1' AND refclassid = 'pg_class'::regclass) found (below))
+        SELECT target::oid FROM given UNION SELECT inhrelid FROM parts JOIN pg_inherits ON inhparent = part)
+      SELECT json_build_object(
+        'oid', target::oid::bigint,
+        'storage', (
+          SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
+            SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
+          FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
+        'seesDeletes', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE parts)) AND tgtype & 8 <> 0 AND NOT tgisinternal),
+        'hazard', coalesce((
+          SELECT min(format('%s is not an ordinary table. Give the sink a table, and put any view over that.', oid::regclass))
+          FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts)) AND relkind NOT IN ('r', 'p')), (
+          SELECT min(format('The rule %I of %s can change other rows. Drop the rule.', rulename, ev_class::regclass))
+          FROM pg_rewrite WHERE ev_class = ANY (ARRAY(TABLE parts))), (
+          SELECT min(format('The foreign key %I of %s has an action, which changes other rows. Drop the constraint and join by key, or add it again with no ON DELETE or ON UPDATE action.', conname, conrelid::regclass))
+          FROM pg_constraint WHERE contype = 'f' AND (confdeltype NOT IN ('a', 'r') OR confupdtype NOT IN ('a', 'r'))
+            AND ARRAY[conrelid, confrelid] && ARRAY(TABLE parts))),
+        'columns', (
+          WITH RECURSIVE typed AS (
+            SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
+            UNION ALL SELECT attname, attnum, typbasetype, typtypmod FROM typed JOIN pg_type ON oid = atttypid WHERE typtype = 'd')
+          SELECT coalesce(json_object_agg(attname, json_build_object(
+            'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
+            'type', format_type(atttypid, atttypmod))), '{}')
+          FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
+      FROM given\
       """;
-
-  /** A crash empties an unlogged table in place. It also resets the server's statistics. */
-  private static final String QUERY =
-      WITH_PARTS
-          + """
-          SELECT json_build_object(
-            'oid', target::oid::bigint,
-            'storage', (
-              SELECT concat(array_agg(relfilenode ORDER BY oid), CASE WHEN bool_or(relpersistence = 'u') THEN (
-                SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
-              FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
-            'cascades', (
-              SELECT coalesce(json_agg(json_build_object(
-                'referred', ARRAY(SELECT attname FROM unnest(confkey) WITH ORDINALITY k (attnum, nth)
-                  JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid ORDER BY nth),
-                'own', ARRAY(SELECT attname FROM unnest(conkey) WITH ORDINALITY k (attnum, nth)
-                  JOIN pg_attribute USING (attnum) WHERE attrelid = target AND conrelid = target AND confrelid = target ORDER BY nth))
-                ORDER BY oid), '[]')
-              FROM pg_constraint WHERE confrelid IN (TABLE parts) AND confdeltype IN ('c', 'n', 'd')),
-            'cascadesBack', (
-              WITH RECURSIVE acting AS NOT MATERIALIZED (SELECT conrelid, confrelid, conparentid, confdeltype, conkey FROM pg_constraint WHERE confdeltype IN ('c', 'n', 'd')),
-              reached (other) AS (
-                SELECT conrelid FROM acting a WHERE confrelid IN (TABLE parts) AND conrelid NOT IN (TABLE parts)
-                  AND (confdeltype = 'c' OR pg_partition_root(conrelid) IS NOT NULL
-                    OR EXISTS (SELECT FROM pg_constraint WHERE confrelid = a.conrelid AND confkey && a.conkey))
-                UNION SELECT conrelid FROM acting JOIN reached ON confrelid = other WHERE conrelid NOT IN (TABLE parts))
-              SELECT EXISTS (SELECT FROM acting WHERE conrelid IN (TABLE parts)
-                AND (confrelid IN (TABLE reached) OR confrelid = conrelid AND conrelid <> target AND conparentid = 0))),
-            'columns', (
-              WITH RECURSIVE typed AS (
-                SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped
-                UNION ALL SELECT attname, attnum, typbasetype, typtypmod FROM typed JOIN pg_type ON oid = atttypid WHERE typtype = 'd')
-              SELECT coalesce(json_object_agg(attname, json_build_object(
-                'number', attnum, 'typeOid', atttypid::bigint, 'typeModifier', atttypmod,
-                'type', format_type(atttypid, atttypmod))), '{}')
-              FROM typed JOIN pg_type ON oid = atttypid WHERE typtype <> 'd'))
-          FROM given\
-          """;
 
   /** {@code type} is as SQL has it, with its modifier. A domain has its base type. */
   record Column(int number, long typeOid, int typeModifier, String type) {}
 
-  /** {@code own} are the columns that refer, if they are of the same table, and otherwise empty. */
-  record Cascade(List<String> referred, List<String> own) {}
+  /** Throws if a sink must not write to the table. */
+  static TargetShape read(String quotedName, TargetDatabase database) throws SQLException {
+    TargetShape shape =
+        JsonMapper.shared()
+            .readValue(database.run(QUERY, quotedName).orElseThrow(), TargetShape.class);
+    if (shape.hazard != null) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "a sink cannot write to %s".formatted(quotedName))
+          .withDetail(shape.hazard);
+    }
+    return shape;
+  }
 
-  /** It holds until the transaction ends. The lock is that of any write. */
+  /**
+   * It holds until the transaction ends. The lock is that of any write, for which a new rule or
+   * foreign key must wait.
+   */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {
     database.run("LOCK TABLE %s IN ROW EXCLUSIVE MODE".formatted(quotedName));
-    return JsonMapper.shared()
-        .readValue(database.run(QUERY, quotedName).orElseThrow(), TargetShape.class);
+    return read(quotedName, database);
   }
 
   Column of(Field field) {

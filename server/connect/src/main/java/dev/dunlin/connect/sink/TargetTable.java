@@ -38,17 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class TargetTable {
   private static final int BATCH_CHARACTERS = 256 << 10;
 
-  private static final int HELD_CHARACTERS_MAX = 4 << 20;
-  private static final int DELETE_PASSES_MAX = 32;
-
-  private enum Kind {
-    INSERT,
-    ONE_ROW,
-    /** A delete that finds no row while another row of the table refers to it. */
-    GUARDED_DELETE
-  }
-
-  private record Step(String sql, Kind kind) {}
+  private record Step(String sql, int rows) {}
 
   final String name;
   final String quotedName;
@@ -61,34 +51,14 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<Step> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape(0, "", Map.of(), List.of(), false);
+  private TargetShape shape = new TargetShape(0, "", Map.of(), false, null);
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
-  /** Whether nothing has been deleted since the last insert, so that the table must have a row. */
-  private boolean endsWithInsert;
+  private boolean isSnapshot;
 
-  private boolean isKnownToShowRows;
-
-  /** A delete and an insert of the same row must be written as an update. */
-  private Optional<ReferredColumns> referred = Optional.empty();
-
-  /** Guarded deletes that have found no row. They are tried again after the version's updates. */
-  private final List<Step> held = new ArrayList<>();
-
-  private long heldCharacters;
-
-  /** Of this delivery, if a delete {@linkplain TargetShape#cascadesBack cascades back}. */
-  private @Nullable ChangedRows changedRows;
-
-  private long updatesAndDeletes;
-  private boolean deliveryHasDeleted;
-
-  /** Of the version that is being applied. */
-  private boolean isInParts;
-
-  private boolean hasDeleted;
-  private final DeletedValues deletedValues;
+  /** The rows that this delivery has inserted, less those that it has deleted. */
+  private long rowsGained;
 
   TargetTable(Connector sink, Relation relation, TargetDatabase database) throws SQLException {
     this.database = database;
@@ -98,7 +68,6 @@ final class TargetTable {
     quotedName = beside(name);
     Relation shown = DroppedColumns.hiddenIn(relation);
     fields = shown.fields();
-    deletedValues = new DeletedValues(fields);
     key = shown.key();
     indexed = SinkKeys.of(sink, relation);
     for (Field field : fields) {
@@ -117,29 +86,47 @@ final class TargetTable {
    */
   String lock(String layout) throws SQLException {
     shape = TargetShape.lock(quotedName, database);
-    List<String> names = fields.stream().map(Field::name).toList();
-    referred = ReferredColumns.of(shape, names, key);
-    changedRows = shape.cascadesBack() ? ChangedRows.in(database, quotedName) : null;
-    updatesAndDeletes = 0;
-    deliveryHasDeleted = false;
-    isInParts = false;
-    hasDeleted = false;
-    deletedValues.clear();
+    isSnapshot = false;
+    rowsGained = 0;
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
     return TableBookmark.stream(
         layout + " " + Long.toHexString(Hashing.word(shape.storage())) + " " + shape.oid(),
         numbers());
   }
 
-  /** All the relation's rows follow, and replace those that the table has. */
-  void beginSnapshot() throws SQLException {
-    if (!database.hasRows(quotedName) && !Refill.suitsEmptyTable(database, quotedName)) {
-      return;
+  /**
+   * All the relation's rows follow, and replace those that the table has. An empty table takes them
+   * directly, unless the last try has failed: a refill is one statement, so constraints hold it to
+   * no order of rows.
+   */
+  void beginSnapshot(TableBookmark last) throws SQLException {
+    isSnapshot = true;
+    boolean hasRows = database.hasRows(quotedName);
+    boolean isRefill =
+        Refill.isAllowed(database)
+            ? hasRows || last.isOutdated()
+            : hasRows && !mayInsertAgain(quotedName);
+    if (isRefill) {
+      refill = new Refill(database, quotedName, columns);
+    } else if (hasRows) {
+      database.run("DELETE FROM " + quotedName);
     }
-    boolean hasOwnColumns = shape.columns().size() > columns.size();
-    if (!Refill.emptiesInstead(database, quotedName, hasOwnColumns)) {
-      refill = new Refill(database, quotedName, columns, shape.cascadesBack(), hasOwnColumns);
+  }
+
+  /**
+   * Whether the rows of this FROM clause can be deleted and inserted again with no loss: no trigger
+   * takes them for gone, and they have no value in a column that the relation lacks.
+   */
+  private boolean mayInsertAgain(String rows) throws SQLException {
+    List<String> own = new ArrayList<>();
+    for (String column : shape.columns().keySet()) {
+      own.add(database.quoted(column));
     }
+    own.removeAll(columns);
+    return !shape.seesDeletes()
+        && !database.hasRows(
+            "(SELECT %s FROM %s) own WHERE NOT ROW(%1$s) IS NULL"
+                .formatted(String.join(", ", own), rows));
   }
 
   /** Ends a delivery. {@code last} is the bookmark of the one before. */
@@ -148,25 +135,13 @@ final class TargetTable {
     if (refill != null) {
       applyRefill(refill, last);
       refill = null;
-    } else if (deliveryHasDeleted
-        && changedRows != null
-        && !changedRows.areAtMost(updatesAndDeletes)) {
-      throw new SQLException("A delete has cascaded back to the table, which is filled again.");
     }
-    if (endsWithInsert && !isKnownToShowRows) {
-      checkShowsRows();
-      isKnownToShowRows = true;
-    }
-  }
-
-  /**
-   * A view's trigger may put rows where the view does not look. The sink could then neither change
-   * them nor see their loss, and each refill would insert them all again.
-   */
-  private void checkShowsRows() throws SQLException {
-    if (database.isView(quotedName) && !database.hasRows(quotedName)) {
-      throw new SQLException(
-          "The view does not show the rows that are inserted into it. Have it read them.");
+    // The sink could never change rows that it cannot see, and each snapshot would add them again.
+    if (isSnapshot
+        && database
+            .run("SELECT 1 FROM %s HAVING count(*) = ?".formatted(quotedName), rowsGained)
+            .isEmpty()) {
+      throw Refill.incomplete();
     }
   }
 
@@ -178,9 +153,7 @@ final class TargetTable {
     List<Integer> known =
         all().stream().filter(c -> written.isEmpty() || written.contains(numbers.get(c))).toList();
     List<Integer> identity = key.filter(known::containsAll).orElse(known);
-    filled.apply(
-        identity.stream().map(columns::get).toList(),
-        referred.map(by -> by.expression(columns)).orElse("NULL"));
+    filled.apply(identity.stream().map(columns::get).toList(), this::mayInsertAgain);
     // A column that the relation has lost must not keep its old values.
     for (Map.Entry<String, TargetShape.Column> column : shape.columns().entrySet()) {
       int number = column.getValue().number();
@@ -222,113 +195,36 @@ final class TargetTable {
    */
   void apply(Changes changes, Spool inserts) throws SQLException {
     Batch rows = changes.rows();
-    isInParts |= !changes.complete();
-    UpdatePairs pairs = referred.map(by -> UpdatePairs.in(changes, by)).orElse(UpdatePairs.NONE);
     int[] isInsert = new int[rows.size()];
     for (int row = 0; row < rows.size(); row++) {
       switch (changes.ops().get(row)) {
-        case INSERT -> isInsert[row] = pairs.isSuccessor(row) ? 0 : 1;
-        case REPLACE -> update(rows, row, row);
-        case DELETE, EXPIRE -> {
-          if (!pairs.byDeleted().containsKey(row)) {
-            delete(rows, row);
-          }
-        }
+        case INSERT -> isInsert[row] = 1;
+        case REPLACE -> update(rows, row);
+        case DELETE, EXPIRE -> delete(rows, row);
         case ERROR, CLEAR ->
             throw new SQLException(
                 "A row of the view is in error. A SELECT from the view gives the cause.");
       }
-    }
-    for (Map.Entry<Integer, Integer> pair : pairs.byDeleted().entrySet()) {
-      update(rows, pair.getKey(), pair.getValue());
     }
     Batch added = new Buckets(isInsert, 2).take(rows, 1);
     if (!changes.complete()) {
       inserts.add(added);
       return;
     }
-    retryHeldDeletes();
     while (inserts.hasNext()) {
       insert(inserts.next());
     }
     insert(added);
-    isInParts = false;
-    hasDeleted = false;
-    deletedValues.clear();
   }
 
   private void delete(Batch rows, int row) throws SQLException {
-    hasDeleted = true;
-    deliveryHasDeleted = true;
-    endsWithInsert = false;
-    if (isInParts) {
-      referred.ifPresent(by -> deletedValues.add(rows, row, by));
-    }
-    String guard = hasNoOwnReferrer();
-    add(
-        new Step(
-            "DELETE FROM %s WHERE %s%s".formatted(destination(), finding(rows, row), guard),
-            guard.isEmpty() ? Kind.ONE_ROW : Kind.GUARDED_DELETE));
+    rowsGained--;
+    add("DELETE FROM %s WHERE %s".formatted(destination(), finding(rows, row)), 1);
   }
 
-  /** Each pass frees the parents of the rows that it deletes. A refill decides on what is left. */
-  private void retryHeldDeletes() throws SQLException {
-    if (hasDeleted && !hasNoOwnReferrer().isEmpty()) {
-      flush();
-    }
-    for (int pass = 1; !held.isEmpty(); pass++) {
-      List<Step> again = List.copyOf(held).reversed();
-      held.clear();
-      heldCharacters = 0;
-      for (Step step : again) {
-        add(step);
-      }
-      flush();
-      if (held.size() == again.size() || (pass == DELETE_PASSES_MAX && !held.isEmpty())) {
-        throw cannotDelete();
-      }
-    }
-  }
-
-  private static SQLException cannotDelete() {
-    return new SQLException(
-        "A row to delete is missing, or others refer to it, so the table is filled again.");
-  }
-
-  /**
-   * More of a delete's condition. A cascade within the table would change rows that the relation
-   * still has.
-   */
-  private String hasNoOwnReferrer() throws SQLException {
-    StringBuilder condition = new StringBuilder();
-    for (TargetShape.Cascade cascade : shape.cascades()) {
-      if (refill == null && !cascade.own().isEmpty()) {
-        condition.append(
-            " AND NOT EXISTS (SELECT FROM %s r WHERE %s = %s AND %s IS DISTINCT FROM %3$s)"
-                .formatted(
-                    quotedName,
-                    rowOf("r", cascade.own()),
-                    rowOf(quotedName, cascade.referred()),
-                    rowOf("r", cascade.referred())));
-      }
-    }
-    return condition.toString();
-  }
-
-  private String rowOf(String table, List<String> names) throws SQLException {
-    StringJoiner row = new StringJoiner(", ", "(", ")");
-    for (String column : names) {
-      row.add(table + "." + database.quoted(column));
-    }
-    return row.toString();
-  }
-
-  private void update(Batch rows, int old, int now) throws SQLException {
-    String cells = list(all(), c -> columns.get(c) + " = " + literal(rows, now, c), ", ");
-    add(
-        new Step(
-            "UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, old)),
-            Kind.ONE_ROW));
+  private void update(Batch rows, int row) throws SQLException {
+    String cells = list(all(), c -> columns.get(c) + " = " + literal(rows, row, c), ", ");
+    add("UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, row)), 1);
   }
 
   private String destination() {
@@ -350,7 +246,11 @@ final class TargetTable {
       }
       int[] counts = statement.executeBatch();
       for (int at = 0; at < counts.length; at++) {
-        noteResult(batch.get(at), counts[at]);
+        if (counts[at] != batch.get(at).rows()) {
+          throw new SQLException(
+              "A write has changed %d rows and not %d, so the table is filled again."
+                  .formatted(counts[at], batch.get(at).rows()));
+        }
       }
     } catch (BatchUpdateException failure) {
       // Its own message has the whole statement.
@@ -360,50 +260,25 @@ final class TargetTable {
     batchCharacters = 0;
   }
 
-  private void noteResult(Step step, int rows) throws SQLException {
-    if (rows == 0 && step.kind() == Kind.GUARDED_DELETE) {
-      held.add(step);
-      heldCharacters += step.sql().length();
-      if (heldCharacters > HELD_CHARACTERS_MAX) {
-        throw cannotDelete();
-      }
-    } else if (rows == 0) {
-      throw new SQLException(
-          "The table lacks a row that the sink has written, and is filled again.");
-    } else if (step.kind() != Kind.INSERT) {
-      if (rows > 1) {
-        throw new SQLException("The table has several rows for one key, and is filled again.");
-      }
-      updatesAndDeletes++;
-    }
-  }
-
   private void insert(Batch rows) throws SQLException {
-    endsWithInsert |= !rows.isEmpty();
-    // Pairs are found only within a part.
-    if (hasDeleted
-        && isInParts
-        && refill == null
-        && referred.filter(by -> deletedValues.mayComeBackIn(rows, by)).isPresent()) {
-      throw new SQLException(
-          "A delete could cascade from a row that comes back, so the table is filled again.");
-    }
+    rowsGained += rows.size();
     String start =
         "INSERT INTO %s (%s) VALUES ".formatted(destination(), String.join(", ", columns));
     StringJoiner values = new StringJoiner(", ");
-    for (int row = 0; row < rows.size(); row++) {
+    for (int row = 0, first = 0; row < rows.size(); row++) {
       int at = row;
       values.add("(" + list(all(), c -> literal(rows, at, c), ", ") + ")");
       if (values.length() > BATCH_CHARACTERS || row == rows.size() - 1) {
-        add(new Step(start + values, Kind.INSERT));
+        add(start + values, row + 1 - first);
         values = new StringJoiner(", ");
+        first = row + 1;
       }
     }
   }
 
-  private void add(Step step) throws SQLException {
-    batch.add(step);
-    batchCharacters += step.sql().length();
+  private void add(String sql, int rows) throws SQLException {
+    batch.add(new Step(sql, rows));
+    batchCharacters += sql.length();
     if (batchCharacters > BATCH_CHARACTERS) {
       flush();
     }

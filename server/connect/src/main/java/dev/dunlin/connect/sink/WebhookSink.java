@@ -47,7 +47,8 @@ public final class WebhookSink {
   private static final int TOO_LARGE = 413;
 
   /** The JDK's client refuses a 204 that announces a body, and gives the status only so. */
-  private static final String ANSWERED_204 = "java.io.IOException: unexpected content length header with 204 response";
+  private static final String ANSWERED_204 =
+      "java.io.IOException: unexpected content length header with 204 response";
 
   private final SinkHost host;
   private final SinkFeed feed;
@@ -250,7 +251,8 @@ public final class WebhookSink {
           if (String.valueOf(failure.getCause()).equals(ANSWERED_204)) {
             status.complete(204);
           } else {
-            status.completeExceptionally(failed("did not answer: " + JsonEndpoint.withoutAnswer(failure)));
+            status.completeExceptionally(
+                failed("did not answer: " + JsonEndpoint.withoutAnswer(failure)));
           }
           return null;
         });

@@ -48,7 +48,8 @@ final class Json {
   Field form(Field column) {
     Type type = column.type();
     return hasDocumentsAsText && type.element().isJson()
-        ? new Field(column.name(), type.isArray() ? Type.arrayOf(Type.TEXT) : Type.TEXT, column.nullable())
+        ? new Field(
+            column.name(), type.isArray() ? Type.arrayOf(Type.TEXT) : Type.TEXT, column.nullable())
         : column;
   }
 
