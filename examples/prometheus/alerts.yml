@@ -58,7 +58,12 @@ groups:
         annotations:
           summary: "The source {{ $labels.source }} is over a million records behind. Add nodes or partitions."
       - alert: DunlinSourceRejectsRecords
-        expr: sum by (job, source) (increase(dunlin_source_rejects_total[10m])) > 0
+        # increase() leaves out what a counter had at its first scrape, so a new counter counts whole.
+        expr: >
+          sum by (job, source) (
+            (max_over_time(dunlin_source_rejects_total[10m]) unless dunlin_source_rejects_total offset 10m)
+            or increase(dunlin_source_rejects_total[10m])
+          ) > 0
         labels: { severity: ticket }
         annotations:
           summary: "Records are missing from a table. {{ $labels.source }}_rejects has them, each with its reason."

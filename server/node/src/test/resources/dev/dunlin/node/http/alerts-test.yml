@@ -21,7 +21,7 @@ tests:
     input_series:
       - { series: 'dunlin_source_state{job="dunlin",source="s",state="running"}', values: 1x9 0x40 }
       - { series: 'dunlin_source_lag_offsets{job="dunlin",source="s"}', values: 5x9 2000000x40 }
-      - { series: 'dunlin_source_rejects_total{job="dunlin",source="s"}', values: 3x9 4+1x40 }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",source="s"}', values: 0x9 1+1x40 }
       - { series: 'dunlin_source_last_error_timestamp_seconds{job="dunlin",source="s"}', values: 0x9 600+60x40 }
       - { series: 'dunlin_subscription_state{job="dunlin",subscription="p",state="running"}', values: 1x9 0x40 }
       - { series: 'dunlin_subscription_lag_bytes{job="dunlin",subscription="p"}', values: 5x9 2000000000x40 }
@@ -55,3 +55,24 @@ tests:
         eval_time: 35m
         exp_samples:
           - { labels: '{alertname="DunlinNodeHoldsOthersUp",instance="b"}', value: 1 }
+  - name: rejects count from before the first scrape, also on a node that is new or has since gone
+    interval: 1m
+    input_series:
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="a",source="new"}', values: _x19 500x30 }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="a",source="moved"}', values: 0x18 stale }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="b",source="moved"}', values: _x19 7x30 }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="a",source="left"}', values: _x19 2 stale }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="b",source="left"}', values: _x19 0x30 }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="a",source="restarted"}', values: 9x17 stale 4x30 }
+      - { series: 'dunlin_source_rejects_total{job="dunlin",instance="a",source="earlier"}', values: 0 3x50 }
+    promql_expr_test:
+      - expr: count by (source) (ALERTS{alertstate="firing"})
+        eval_time: 24m
+        exp_samples:
+          - { labels: '{source="new"}', value: 1 }
+          - { labels: '{source="moved"}', value: 1 }
+          - { labels: '{source="left"}', value: 1 }
+          - { labels: '{source="restarted"}', value: 1 }
+      - expr: ALERTS
+        eval_time: 35m
+        exp_samples: []
