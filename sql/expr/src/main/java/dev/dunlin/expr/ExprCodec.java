@@ -2,6 +2,8 @@ package dev.dunlin.expr;
 
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -10,6 +12,8 @@ import dev.dunlin.core.WireWriter;
 public final class ExprCodec {
   /** Deeper than any expression that a statement may hold, and well within a thread's stack. */
   private static final int DEPTH_MAX = 1000;
+
+  private static final String TOO_DEEP = "an expression is nested too deeply";
 
   private static final byte INPUT = 0;
   private static final byte LITERAL = 1;
@@ -20,7 +24,15 @@ public final class ExprCodec {
 
   private ExprCodec() {}
 
+  /** It refuses what {@link #read} would, since a logged command must be readable. */
   public static void write(Expr expression, WireWriter out) {
+    write(expression, out, 0);
+  }
+
+  private static void write(Expr expression, WireWriter out, int depth) {
+    if (depth > DEPTH_MAX) {
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, TOO_DEEP);
+    }
     expression.type().write(out);
     switch (expression) {
       case Expr.Input input -> out.writeByte(INPUT).writeInt(input.index());
@@ -28,7 +40,7 @@ public final class ExprCodec {
       case Expr.Call call ->
           out.writeByte(CALL)
               .writeString(call.function())
-              .writeList(call.arguments(), ExprCodec::write);
+              .writeList(call.arguments(), (argument, to) -> write(argument, to, depth + 1));
       case Expr.Parameter parameter -> out.writeByte(PARAMETER).writeInt(parameter.index());
       case Expr.ReadVersion _ -> out.writeByte(READ_VERSION);
       case Expr.TableHorizon _ -> throw new IllegalArgumentException("a horizon has no value yet");
@@ -42,7 +54,7 @@ public final class ExprCodec {
 
   private static Expr read(WireReader in, int depth) {
     if (depth > DEPTH_MAX) {
-      throw new MalformedException("an expression is nested too deeply");
+      throw new MalformedException(TOO_DEEP);
     }
     Type type = Type.read(in);
     byte tag = in.readByte();

@@ -48,9 +48,8 @@ public final class ShardWrites {
    */
   public void apply(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
     turns.submit(() -> {
-      if (!(readable(command) instanceof Command.OfPiece write)) {
-        return;
-      }
+      // One that cannot be read stops the node. Another release may have acknowledged it.
+      Command.OfPiece write = (Command.OfPiece) Command.decode(command);
       tables.enter(epoch, epochCatalog);
       // A half cannot speak for the whole. Its gateway will ask each half again.
       boolean isAwaited = !replayed && write.shard().equals(shard.id());
@@ -133,7 +132,7 @@ public final class ShardWrites {
             forget, openEpoch.getAsLong(), epochCatalog.catalog(), epochCatalog.endOfOldWrites()));
   }
 
-  /** A piece that cannot be read is skipped, on every replay alike, and so never acknowledged. */
+  /** A dry run is in no log, so one that cannot be read counts as a lost message. */
   private static @Nullable Command readable(byte[] command) {
     try {
       return Command.decode(command);

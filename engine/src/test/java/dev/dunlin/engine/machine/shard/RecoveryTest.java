@@ -1,6 +1,7 @@
 package dev.dunlin.engine.machine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
@@ -21,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import dev.dunlin.core.MalformedException;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -38,6 +41,19 @@ class RecoveryTest {
     }
     assertThat(compared).containsOnlyKeys("rows", "history", "feed", "sent", "delta", "outcome");
     assertThat(compared.values()).allMatch(count -> count > 10 * SEEDS);
+  }
+
+  /** Another release may have read it, and acknowledged it. */
+  @Test
+  void aLoggedWriteThatCannotBeReadIsNotSkipped() {
+    Script script = scriptWithTable();
+    Incarnation shard = new Incarnation(script, 0, new Random(1), new Observations(), new TreeMap<>());
+    byte[] cutShort = {Command.WRITE};
+    shard.worker.writes().apply(cutShort, 1, script.newLedger().epochCatalog(), true);
+
+    assertThatThrownBy(() -> {
+      while (shard.runTask()) {}
+    }).isInstanceOf(MalformedException.class);
   }
 
   /** Large epochs take the paths that fold early, cut chunks, and load and resend in slices. */
