@@ -56,6 +56,11 @@
     </dependency>
     <dependency>
       <groupId>dev.dunlin</groupId>
+      <artifactId>dunlin-backup</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.dunlin</groupId>
       <artifactId>dunlin-testkit</artifactId>
       <scope>test</scope>
     </dependency>

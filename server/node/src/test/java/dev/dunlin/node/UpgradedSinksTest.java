@@ -1,18 +1,13 @@
 package dev.dunlin.node;
 
 import static dev.dunlin.node.ReleasedFolders.rows;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,26 +67,12 @@ final class UpgradedSinksTest {
 
   private static void upgrade(Path directory, Scene scene) throws Exception {
     ReleasedFolders.unzipInPlace("format-7/sinks.zip", directory);
-    try (FileChannel _ = ReleasedFolders.lockPorts("format-7-sinks")) {
-      List<String> bodies = new CopyOnWriteArrayList<>();
-      HttpServer hook =
-          HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), PORT + 3), 0);
-      hook.createContext(
-          "/",
-          exchange -> {
-            try (exchange) {
-              bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-              exchange.sendResponseHeaders(204, -1);
-            }
-          });
-      hook.start();
-      try (TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(PORT, 3));
-          Connection connection = cluster.connect(0);
-          Statement sql = connection.createStatement()) {
-        scene.run(sql, bodies);
-      } finally {
-        hook.stop(0);
-      }
+    try (FileChannel _ = ReleasedFolders.lockPorts("format-7-sinks");
+        RecordingWebhook hook = new RecordingWebhook(PORT + 3);
+        TestCluster cluster = TestCluster.open(directory, Address.loopbackRange(PORT, 3));
+        Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      scene.run(sql, hook.bodies);
     }
   }
 }

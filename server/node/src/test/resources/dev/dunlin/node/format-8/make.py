@@ -43,7 +43,7 @@ FOLLOWED = ("buys", "summed", "extremes", "joined", "top", "running", "filtered"
 MOVES = {
     "velocity_1": "behind threshold",
     "by_region": "pre-aggregated",
-    "large_by_kind": "copied",
+    "large_by_kind": "spread",
     "extremes": "split by value",
 }
 VIEWS = "SELECT name, query_version, state FROM dunlin.queries"
