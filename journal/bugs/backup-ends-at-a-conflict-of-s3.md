@@ -8,6 +8,6 @@
 
 **Fix.** `S3Place` has it retried like other passing failures. The write stays conditional, so it replaces nothing.
 
-**Test.** `BackupCommandTest.aWriteToS3IsRepeatedAfterAConflict`.
+**Test.** `S3FaultsTest`.
 
 **Cost.** None is known.

@@ -114,7 +114,7 @@ final class ExpiryTurns {
   }
 
   private boolean isOverdue(RelationId table) {
-    return Horizons.retentionOf(table, searched)
+    return Horizons.runningRetentionOf(table, searched)
         .filter(kept -> gatewayContext.horizons.isStale(table, kept, gatewayContext.clockMicros))
         .isPresent();
   }

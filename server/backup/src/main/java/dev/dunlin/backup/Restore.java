@@ -3,9 +3,11 @@ package dev.dunlin.backup;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.machine.protocol.BackupBlock;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.serve.direct.BackupCall;
+import dev.dunlin.sql.syntax.Names;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -41,13 +43,28 @@ public final class Restore {
     backup = HexFormat.fromHexDigitsToLong(manifest.id());
   }
 
-  /** Returns once the tables are whole and the views are built. See {@link Backup#run}. */
+  /** As with the next method, and keeps the rows that have passed their retention. */
   public static BackupManifest run(
       List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
       throws InterruptedException {
+    return run(contacts, login, place, false, report);
+  }
+
+  /**
+   * Returns once the tables are whole and the views are built. See {@link Backup#run}.
+   *
+   * @param expires whether the rows that have passed their retention since the backup go at once
+   */
+  public static BackupManifest run(
+      List<String> contacts,
+      Optional<Login> login,
+      Place place,
+      boolean expires,
+      Consumer<String> report)
+      throws InterruptedException {
     BackupFiles files = new BackupFiles(place);
     BackupManifest manifest = files.readManifest();
-    SavedCatalog catalog = files.readCatalog(manifest);
+    SavedCatalog catalog = files.readCatalog(manifest).withExpiryPaused(!expires);
     try (Members members = new Members(contacts, login, report)) {
       report.accept(
           "restoring backup %s of %s, with version %d"
@@ -71,11 +88,27 @@ public final class Restore {
     RestoredConnectors connectors = new RestoredConnectors(members, catalog.connectors());
     if (loads) {
       finish(catalog);
+    }
+    describeExpiry(catalog, loads);
+    if (loads) {
       report.accept("all tables are restored");
     }
     connectors.describe(report);
     awaitViews();
     var _ = members.call(BackupCall.confirmRestore(backup));
+  }
+
+  /** After an interrupted run, it is not known whether that one has paused it. */
+  private void describeExpiry(SavedCatalog catalog, boolean hasLoaded) {
+    for (Relation.Table table : catalog.tables()) {
+      if (hasLoaded ? table.options().isExpiryPaused() : table.options().retention().isPresent()) {
+        String name = Names.qualified(table.name(), catalog.access().schemas());
+        report.accept(
+            "the expiry of %s is paused%s, so it keeps the rows that have passed its retention. To let them go, run: ALTER TABLE %s SET (expiry_paused = 'false')"
+                .formatted(
+                    name, hasLoaded ? "" : " unless the interrupted run had --expire", name));
+      }
+    }
   }
 
   private void forEachBlock(String done, BlockTask task) throws InterruptedException {

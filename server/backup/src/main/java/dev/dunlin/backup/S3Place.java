@@ -3,6 +3,7 @@ package dev.dunlin.backup;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -19,6 +21,8 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -32,8 +36,12 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Place implements Place {
   static final String SCHEME = "s3://";
 
-  /** With the SDK's growing pauses, this rides out about a minute of failures. */
-  private static final int ATTEMPTS_MAX = 12;
+  /** The pauses between so many attempts add up to 70 s, for each request by itself. */
+  private static final int ATTEMPTS_MAX = 23;
+
+  /** The SDK's own pauses are random, and could all be short. */
+  private static final BackoffStrategy PAUSES =
+      BackoffStrategy.exponentialDelayWithoutJitter(Duration.ofMillis(100), Duration.ofSeconds(4));
 
   private final String bucket;
 
@@ -64,8 +72,7 @@ final class S3Place implements Place {
             .overrideConfiguration(settings ->
                 settings
                     .defaultProfileFile(ProfileFile.aggregator().build())
-                    .retryStrategy(retries ->
-                        retries.maxAttempts(ATTEMPTS_MAX).retryOnException(S3Place::isRace)))
+                    .retryStrategy(retries()))
             // Many stores refuse the SDK's trailing checksums, and the manifest has our own.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -127,6 +134,17 @@ final class S3Place implements Place {
   @Override
   public String toString() {
     return SCHEME + bucket + "/" + prefix;
+  }
+
+  /** The SDK's circuit breaker is one budget for all workers, which many of them empty at once. */
+  private static RetryStrategy retries() {
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .circuitBreakerEnabled(false)
+        .maxAttempts(ATTEMPTS_MAX)
+        .backoffStrategy(PAUSES)
+        .throttlingBackoffStrategy(PAUSES)
+        .retryOnException(S3Place::isRace)
+        .build();
   }
 
   /**

@@ -27,9 +27,19 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The backup's folder, or s3://bucket/prefix.")
   private String place = "";
 
+  @Option(
+      names = "--expire",
+      description =
+          "Let rows that have passed their retention expire at once. Without it, expiry is paused.")
+  private boolean expires;
+
   @Override
   public Integer call() throws InterruptedException {
-    options.run(Restore::run, place, "restored", requireNonNull(spec).commandLine().getOut());
+    options.run(
+        (contacts, login, from, report) -> Restore.run(contacts, login, from, expires, report),
+        place,
+        "restored",
+        requireNonNull(spec).commandLine().getOut());
     return 0;
   }
 }

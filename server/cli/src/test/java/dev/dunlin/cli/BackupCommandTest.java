@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.dunlin.backup.Backup;
 import dev.dunlin.backup.BackupManifest;
 import dev.dunlin.backup.Place;
@@ -17,8 +16,6 @@ import dev.dunlin.client.NodeChannel;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.serve.direct.BackupCall;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -132,6 +129,62 @@ class BackupCommandTest {
     assertThat(sql(second, "SELECT k FROM past")).containsExactly("1");
     sql(second, "INSERT INTO t VALUES (3, now() + INTERVAL '1 second')");
     while (sql(second, "SELECT k FROM past WHERE k = 3").isEmpty()) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  void aBackupThatIsOlderThanItsRetentionKeepsItsRowsUntilTheyAreLetGo() throws Exception {
+    LocalCluster first = start("first", 3);
+    sql(first, "CREATE SCHEMA \"Risk\"");
+    String pay = "\"Risk\".pay";
+    sql(
+        first,
+        "CREATE TABLE "
+            + pay
+            + " (id INT PRIMARY KEY, rev INT, at TIMESTAMPTZ) WITH (revision = 'rev', event_time = 'at', retention = '1 hour')");
+    sql(first, "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM " + pay);
+    sql(
+        first,
+        "INSERT INTO "
+            + pay
+            + " SELECT i, 1, now() - INTERVAL '30 minutes' FROM generate_series(1, 100) i");
+    // This makes the rows overdue with no race. The other table shows that a restore pauses too.
+    sql(first, "ALTER TABLE " + pay + " SET (retention = '1 minute', expiry_paused = 'true')");
+    sql(first, "CREATE TABLE other (at TIMESTAMPTZ) WITH (event_time = 'at', retention = '1 day')");
+    Path overdue = folder.resolve("overdue");
+    assertThat(backUp(first, overdue).assertSuccess()).contains(" 100 rows");
+    first.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster second = start("second", 3);
+    String said = restore(second, overdue).assertSuccess();
+    assertThat(
+            sql(
+                second,
+                "SELECT relname FROM pg_class WHERE 'expiry_paused=true' = ANY (reloptions)"))
+        .containsExactlyInAnyOrder("pay", "other");
+    // Another table's row expires meanwhile, so the paused table has had its chances.
+    sql(
+        second,
+        "CREATE TABLE clock (at TIMESTAMPTZ) WITH (event_time = 'at', retention = '3 seconds')");
+    sql(second, "INSERT INTO clock VALUES (now())");
+    awaitNone(second, "SELECT count(*) FROM clock");
+    assertThat(sql(second, "SELECT count(*) FROM " + pay)).containsExactly("100");
+    assertThat(sql(second, "TABLE total")).containsExactly("100");
+    sql(second, said.substring(said.indexOf("ALTER TABLE")).lines().findFirst().orElseThrow());
+    awaitNone(second, "TABLE total");
+    second.nodes().forEach(NodeProcess::kill);
+
+    LocalCluster third = start("third", 3);
+    Run expiring =
+        Run.dunlin(
+            "restore", "--connect=" + third.addresses().getLast(), "--from=" + overdue, "--expire");
+    assertThat(expiring.assertSuccess()).doesNotContain("paused");
+    awaitNone(third, "TABLE total");
+  }
+
+  private static void awaitNone(LocalCluster cluster, String count) throws Exception {
+    while (!sql(cluster, count).equals(List.of("0"))) {
       Thread.sleep(100);
     }
   }
@@ -347,40 +400,6 @@ class BackupCommandTest {
         assertThat(sql(cluster, "TABLE " + relation)).isEqualTo(sql(original, "TABLE " + relation));
       }
     }
-  }
-
-  @Test
-  void aWriteToS3IsRepeatedAfterAConflict() throws Exception {
-    AtomicLong puts = new AtomicLong();
-    byte[] conflict = "<Error><Code>ConditionalRequestConflict</Code></Error>".getBytes(UTF_8);
-    HttpServer store =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    store.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            exchange.getRequestBody().readAllBytes();
-            if (puts.incrementAndGet() == 1) {
-              exchange.sendResponseHeaders(409, conflict.length);
-              exchange.getResponseBody().write(conflict);
-            } else {
-              exchange.sendResponseHeaders(200, -1);
-            }
-          }
-        });
-    store.start();
-    Map<String, String> settings =
-        Map.of(
-            "AWS_ENDPOINT_URL", "http://127.0.0.1:" + store.getAddress().getPort(),
-            "AWS_REGION", "us-east-1",
-            "AWS_ACCESS_KEY_ID", "test",
-            "AWS_SECRET_ACCESS_KEY", "test-secret");
-    try (Place place = Place.of("s3://backups/raced", settings)) {
-      place.create("started", new byte[1]);
-    } finally {
-      store.stop(0);
-    }
-    assertThat(puts).hasValue(2);
   }
 
   private LocalCluster start(String name, int nodes, String... options) throws IOException {

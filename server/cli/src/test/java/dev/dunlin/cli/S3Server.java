@@ -83,6 +83,10 @@ final class S3Server implements AutoCloseable {
 
   /** The variables of a command that uses this server. */
   Map<String, String> environment() {
+    return environmentOf(endpoint);
+  }
+
+  static Map<String, String> environmentOf(String endpoint) {
     return Map.of(
         "AWS_ENDPOINT_URL", endpoint,
         "AWS_REGION", "us-east-1",

@@ -6,21 +6,21 @@ import static dev.dunlin.node.ScriptedFolders.SCHEMAS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.dunlin.backup.Place;
+import dev.dunlin.backup.Restore;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Files;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import dev.dunlin.backup.Place;
-import dev.dunlin.backup.Restore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,7 +111,9 @@ final class Format8Test {
         (_, sql) -> {
           try (RecordingWebhook hook = new RecordingWebhook(WEBHOOK_PORT)) {
             for (String schema : SCHEMAS) {
-              sql.execute("INSERT INTO %s.buys VALUES (999, 3, 1, 777, 0, '2027-01-04', '')".formatted(schema));
+              sql.execute(
+                  "INSERT INTO %s.buys VALUES (999, 3, 1, 777, 0, '2027-01-04', '')"
+                      .formatted(schema));
             }
             Map<String, List<String>> followed = ReleasedFolders.answers("format-8/followed.txt");
             for (String query : followed.keySet()) {
@@ -171,7 +173,9 @@ final class Format8Test {
     released.stream().map(row -> row.split("\\|", 2)[1]).forEach(row -> copy.put(first(row), row));
     long last = Long.parseLong(rows(sql, "SELECT max(_version) FROM " + relation).getFirst());
     sql.execute("BEGIN");
-    sql.execute("DECLARE c CURSOR FOR SUBSCRIBE %s AFTER %s".formatted(relation, first(released.getFirst())));
+    sql.execute(
+        "DECLARE c CURSOR FOR SUBSCRIBE %s AFTER %s"
+            .formatted(relation, first(released.getFirst())));
     for (long reached = 0; reached < last; ) {
       for (String change : rows(sql, "FETCH 1000 FROM c")) {
         String[] parts = change.split("\\|", 4);

@@ -53,7 +53,9 @@ final class AlterBinder {
     }
     String table = binding.searchPath().ofExisting(node.name());
     List<Alteration> actions =
-        node.alteration().stream().map(action -> bind(action, table, binding)).toList();
+        node.alteration().stream()
+            .flatMap(action -> bind(action, table, binding).stream())
+            .toList();
     for (Connector source : binding.catalog().connectors().all()) {
       if (source.kind() == Connector.Kind.SOURCE
           && source.relation().equals(table)
@@ -88,14 +90,11 @@ final class AlterBinder {
         .orElse(0);
   }
 
-  private static Alteration bind(AlterationContext node, String table, Binding binding) {
+  private static List<Alteration> bind(AlterationContext node, String table, Binding binding) {
     return switch (node) {
-      case AddColumnContext add -> addColumn(add, table, binding);
-      case SetOptionsContext set -> settings(set.tableOptions()).retention();
-      case ResetOptionsContext reset -> {
-        var _ = settings(reset.tableOptions());
-        yield new Alteration.DropRetention(true);
-      }
+      case AddColumnContext add -> List.of(addColumn(add, table, binding));
+      case SetOptionsContext set -> settings(set.tableOptions()).set();
+      case ResetOptionsContext reset -> List.of(settings(reset.tableOptions()).reset());
       default ->
           throw Errors.unsupported(node, "ALTER TABLE ... " + Names.keyword(node.getStart()));
     };

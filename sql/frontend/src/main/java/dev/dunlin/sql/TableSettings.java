@@ -5,6 +5,8 @@ import dev.dunlin.core.Interval;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Intervals;
@@ -29,6 +31,8 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The options of a WITH, a SET or a RESET on a table, each with the place where it is written. */
 record TableSettings(Map<String, TableOptionContext> byName) {
@@ -36,6 +40,7 @@ record TableSettings(Map<String, TableOptionContext> byName) {
   static final String EVENT_TIME = "event_time";
   static final String RETENTION = "retention";
   static final String TIMEZONE = "timezone";
+  static final String EXPIRY_PAUSED = "expiry_paused";
 
   private static final long RETENTION_MAX = 100 * 366 * Timestamps.DAY;
 
@@ -59,9 +64,10 @@ record TableSettings(Map<String, TableOptionContext> byName) {
     Map<String, TableOptionContext> byName = new LinkedHashMap<>();
     for (TableOptionContext option : node.tableOption()) {
       String name = Names.of(option.label());
-      if (!List.of(REVISION, EVENT_TIME, RETENTION, TIMEZONE).contains(name)) {
+      if (!List.of(REVISION, EVENT_TIME, RETENTION, TIMEZONE, EXPIRY_PAUSED).contains(name)) {
         throw Errors.unsupported(option, "the table option " + Errors.quote(name))
-            .withDetail("The options are revision, event_time, retention and timezone.");
+            .withDetail(
+                "The options are revision, event_time, retention, timezone and expiry_paused.");
       }
       if (byName.put(name, option) != null) {
         throw Errors.at(
@@ -78,12 +84,38 @@ record TableSettings(Map<String, TableOptionContext> byName) {
     TableOptionContext option = byName.get(REVISION);
     Relation.Table table =
         option == null ? plain : Errors.located(option, () -> withRevision(plain, text(option)));
-    TableOptionContext first =
-        byName.getOrDefault(EVENT_TIME, byName.getOrDefault(RETENTION, byName.get(TIMEZONE)));
-    return first == null ? table : Errors.located(first, () -> retention().applyTo(table));
+    TableOptionContext first = firstOfRetention();
+    Relation.Table kept =
+        first == null ? table : Errors.located(first, () -> retention().applyTo(table));
+    TableOptionContext pause = byName.get(EXPIRY_PAUSED);
+    return pause == null ? kept : Errors.located(pause, () -> pause(pause).applyTo(kept));
   }
 
-  Alteration retention() {
+  /** What a SET of these options does. */
+  List<Alteration> set() {
+    return Stream.concat(
+            Stream.ofNullable(firstOfRetention()).map(_ -> retention()),
+            Stream.ofNullable(byName.get(EXPIRY_PAUSED)).map(TableSettings::pause))
+        .toList();
+  }
+
+  /** What a RESET of these options does. */
+  Alteration reset() {
+    return firstOfRetention() == null
+        ? new Alteration.PauseExpiry(false)
+        : new Alteration.DropRetention(true);
+  }
+
+  private @Nullable TableOptionContext firstOfRetention() {
+    return byName.getOrDefault(EVENT_TIME, byName.getOrDefault(RETENTION, byName.get(TIMEZONE)));
+  }
+
+  private static Alteration pause(TableOptionContext option) {
+    Object value = Errors.located(option, () -> TextFormat.parse(Type.BOOLEAN, text(option)));
+    return new Alteration.PauseExpiry(new Expr.Literal(Type.BOOLEAN, value).equals(Ops.TRUE));
+  }
+
+  private Alteration retention() {
     TableOptionContext length = byName.get(RETENTION);
     TableOptionContext zone = byName.get(TIMEZONE);
     return new Alteration.SetRetention(

@@ -79,8 +79,22 @@ public sealed interface Alteration {
           new TableOptions.Retention(
               column,
               micros.orElseGet(() -> old.orElseThrow().micros()),
-              isLocal ? before.then(zone) : RetentionZone.UTC);
+              isLocal ? before.then(zone) : RetentionZone.UTC,
+              table.options().isExpiryPaused());
       return table.with(table.options().withRetention(Optional.of(kept)));
+    }
+  }
+
+  /** Keeps the rows that have passed the retention, or lets them go again. */
+  record PauseExpiry(boolean isPaused) implements Alteration {
+    @Override
+    public Relation.Table applyTo(Relation.Table table) {
+      if (isPaused && table.options().retention().isEmpty()) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER,
+            "the option \"expiry_paused\" is only for a table with a retention");
+      }
+      return table.with(table.options().withExpiryPaused(isPaused));
     }
   }
 
@@ -181,6 +195,7 @@ public sealed interface Alteration {
                           set.micros().stream().boxed().toList(),
                           (micros, to) -> to.writeLong(micros)));
       case DropRetention drop -> out.writeByte(drop.keepsZone() ? 111 : 3);
+      case PauseExpiry(boolean isPaused) -> out.writeByte(113).writeBoolean(isPaused);
       case Rename rename -> out.writeByte(5).writeString(rename.name());
       case ExpectWidth(int width) -> out.writeByte(80).writeInt(width);
       case Unnoticed(String function, String body) ->
@@ -206,6 +221,7 @@ public sealed interface Alteration {
       case 3, 111 -> new DropRetention(tag == 111);
       case 5 -> new Rename(in.readString());
       case 112 -> new Unnoticed(in.readString(), in.readString());
+      case 113 -> new PauseExpiry(in.readBoolean());
       case 80 -> new ExpectWidth(in.readInt());
       default -> throw new MalformedException("unknown kind of alteration " + tag);
     };

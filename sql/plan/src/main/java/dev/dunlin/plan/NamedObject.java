@@ -116,6 +116,7 @@ public record NamedObject(Kind kind, String name, RelationId table) {
       case Alteration.AddColumn add -> Stream.of(add.field().name());
       case Alteration.DropRetention _,
           Alteration.ExpectWidth _,
+          Alteration.PauseExpiry _,
           Alteration.Rename _,
           Alteration.Unnoticed _ ->
           Stream.empty();

@@ -58,6 +58,27 @@ public record SavedCatalog(
         .toList();
   }
 
+  /** With the expiry of all tables paused, or of none. */
+  public SavedCatalog withExpiryPaused(boolean isPaused) {
+    List<Relation> changed =
+        relations.stream()
+            .map(each ->
+                each instanceof Relation.Table table
+                    ? table.with(table.options().withExpiryPaused(isPaused))
+                    : each)
+            .toList();
+    return new SavedCatalog(
+        level,
+        lastNumber,
+        changed,
+        suspensions,
+        access,
+        connectors,
+        horizons,
+        oldWrites,
+        formerNames);
+  }
+
   /** The ids of all tables whose rows belong in the backup. */
   public List<RelationId> storedTables() {
     return Stream.concat(tables().stream(), HiddenTables.ALL.stream()).map(Relation::id).toList();

@@ -42,10 +42,16 @@ public record TableOptions(
   /**
    * Rows leave once the time in {@code column} is more than {@code micros} ago. A TIMESTAMPTZ has
    * the zone UTC.
+   *
+   * @param isPaused whether old rows and tombstones stay for now. New rows are judged as ever
    */
-  public record Retention(int column, long micros, RetentionZone zone) {
+  public record Retention(int column, long micros, RetentionZone zone, boolean isPaused) {
     /** A time at which no row is too old. */
     public static final long BEFORE_ALL_MICROS = Long.MIN_VALUE / 4 * 3;
+
+    public Retention(int column, long micros, RetentionZone zone) {
+      this(column, micros, zone, false);
+    }
 
     /** How far the earliest time that is kept lies behind the clock of UTC. */
     public long lagMicros() {
@@ -65,16 +71,20 @@ public record TableOptions(
       return Math.max(micros, lagMicros());
     }
 
-    /** Format 4 had no zone. The complement of the column says that one follows. */
+    /**
+     * Format 4 had no zone. The complement of the column says that one follows. A negated length
+     * says that it is paused.
+     */
     private void write(WireWriter out) {
-      zone.write(out.writeInt(~column).writeLong(micros));
+      zone.write(out.writeInt(~column).writeLong(isPaused ? -micros : micros));
     }
 
     private static Retention read(WireReader in) {
       int column = in.readInt();
+      long micros = in.readLong();
       return column < 0
-          ? new Retention(~column, in.readLong(), RetentionZone.read(in))
-          : new Retention(column, in.readLong(), RetentionZone.UTC);
+          ? new Retention(~column, Math.abs(micros), RetentionZone.read(in), micros < 0)
+          : new Retention(column, micros, RetentionZone.UTC);
     }
 
     /** Whether a row, given as its cells, is too old at this time. */
@@ -102,6 +112,20 @@ public record TableOptions(
 
   public TableOptions withRetention(Optional<Retention> other) {
     return new TableOptions(revision, other, fills, checks);
+  }
+
+  /** It changes nothing if there is no retention. */
+  TableOptions withExpiryPaused(boolean isPaused) {
+    return new TableOptions(
+        revision,
+        retention.map(kept -> new Retention(kept.column(), kept.micros(), kept.zone(), isPaused)),
+        fills,
+        checks,
+        formerZone);
+  }
+
+  public boolean isExpiryPaused() {
+    return retention.filter(Retention::isPaused).isPresent();
   }
 
   /**
@@ -136,8 +160,9 @@ public record TableOptions(
   TableOptions moved(IntUnaryOperator place) {
     return new TableOptions(
         revision.stream().map(place).findFirst(),
-        retention.map(
-            kept -> new Retention(place.applyAsInt(kept.column()), kept.micros(), kept.zone())),
+        retention.map(kept ->
+            new Retention(
+                place.applyAsInt(kept.column()), kept.micros(), kept.zone(), kept.isPaused())),
         fills,
         checks,
         formerZone);

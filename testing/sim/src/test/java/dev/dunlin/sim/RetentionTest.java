@@ -76,6 +76,50 @@ class RetentionTest {
   }
 
   @Test
+  void aPauseKeepsRowsAndTombstonesThroughAlterationsAndAFailover() {
+    console.define(database, TABLE.formatted(RETAINED + ", expiry_paused = 'true'"));
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW c AS SELECT DISTINCT k, date_trunc('second', at) FROM t");
+    insert(1, 100, console.cluster.calendar());
+    console.write(database, ++sequence, "DELETE FROM t WHERE k = 0 AND rev <= 5");
+    console.define(database, "ALTER TABLE t SET (retention = '10 seconds')");
+    console.define(database, "ALTER TABLE t RENAME v TO w");
+    List<Machine> others = console.cluster.machines().subList(1, 3);
+    others.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    others.forEach(console.cluster::start);
+    console.scheduler.runFor(60 * SECOND);
+    insert(0, 1, console.cluster.calendar());
+    assertThat(console.countRows(database, "TABLE t")).isEqualTo(100);
+    assertThat(console.countRows(database, "TABLE c")).isEqualTo(100);
+
+    console.define(database, "ALTER TABLE t RESET (expiry_paused)");
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(console.countRows(database, "TABLE t")).isZero();
+    assertThat(console.countRows(database, "TABLE c")).isZero();
+  }
+
+  @Test
+  void aPauseStopsABacklogOfOneTimestampWhereItIs() {
+    console.define(database, TABLE.formatted(""));
+    for (int first = 0; first < 60_000; first += 10_000) {
+      insert(first, 10_000, Instant.EPOCH);
+    }
+    console.define(database, "ALTER TABLE t SET (" + RETAINED.substring(1) + ")");
+    while (console.countRows(database, "TABLE t") == 60_000) {
+      console.scheduler.runFor(SECOND / 50);
+    }
+    console.define(database, "ALTER TABLE t SET (expiry_paused = 'true')");
+    int left = console.countRows(database, "TABLE t");
+    console.scheduler.runFor(20 * SECOND);
+    assertThat(console.countRows(database, "TABLE t")).isPositive().isEqualTo(left);
+
+    console.define(database, "ALTER TABLE t SET (expiry_paused = 'false')");
+    console.scheduler.runFor(30 * SECOND);
+    assertThat(console.countRows(database, "TABLE t")).isZero();
+  }
+
+  @Test
   void aBacklogOfOneTimestampLeavesInSlices() {
     console.define(database, TABLE.formatted(""));
     for (int first = 0; first < 60_000; first += 10_000) {

@@ -366,7 +366,9 @@ final class CatalogEdit {
       return false;
     }
     Relation.Table table = Alteration.applyAll(alter, relation);
-    if (table.options().retention().isPresent() && catalog.level().isAtLeast(Level.V8)) {
+    if (table.options().retention().isPresent()
+        && catalog.level().isAtLeast(Level.V8)
+        && !alter.actions().stream().allMatch(Alteration.PauseExpiry.class::isInstance)) {
       // A retention deletes rows, as a write would.
       ConnectorTables.checkClientMayWrite(table, catalog);
     }

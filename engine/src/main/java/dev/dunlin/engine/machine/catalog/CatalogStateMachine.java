@@ -397,6 +397,7 @@ public final class CatalogStateMachine {
           && restarted.isEmpty()
           && catalog.tableDates().isForExpiry(version)
           && catalog.tableDates().retainedFrom().containsKey(step.table())
+          && Horizons.runningRetentionOf(step.table(), catalog).isPresent()
           && !partialVersions.holdsExpiryOf(step.table(), version)) {
         horizons = horizons.after(step, version);
       }

@@ -64,6 +64,12 @@ public final class Horizons {
         : Optional.empty();
   }
 
+  /** A table's retention, unless its expiry is paused. */
+  public static Optional<TableOptions.Retention> runningRetentionOf(
+      RelationId id, CatalogVersion catalog) {
+    return retentionOf(id, catalog).filter(kept -> !kept.isPaused());
+  }
+
   public ShortWindows windowsOf(RelationId table) {
     return windows.getOrDefault(table, ShortWindows.NONE);
   }

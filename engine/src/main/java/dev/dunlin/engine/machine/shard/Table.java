@@ -271,6 +271,11 @@ final class Table {
   ExpiryPlan.Step planExpiry(
       long epoch, long nowMicros, Horizons horizons, Consumer<ExpiryPlan.Due> out) {
     TableOptions.Retention retention = definition.options().retention().orElseThrow();
+    if (retention.isPaused()) {
+      // What is written meanwhile must not pay for one huge step after the pause.
+      requireNonNull(pace).stepped();
+      return ExpiryPlan.Step.HELD;
+    }
     ExpiryPlan.Progress sizes =
         requireNonNull(sweep).progress(rows.estimatedSize(), rows.meanRowBytes());
     boolean isDraining = drainsAfterEpoch != NOT_DRAINING;
@@ -309,7 +314,7 @@ final class Table {
    */
   void expire(
       long epoch, Slice slice, long clockMicros, ClusterTime now, UnaryOperator<Batch> unstaged) {
-    if (sweep == null) {
+    if (sweep == null || definition.options().isExpiryPaused()) {
       return;
     }
     TableOptions.Retention retention = definition.options().retention().orElseThrow();

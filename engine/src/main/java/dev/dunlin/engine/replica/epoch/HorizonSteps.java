@@ -145,7 +145,7 @@ final class HorizonSteps {
       RelationId table, Limit limit, CatalogVersion before, ClusterTime time) {
     EpochCatalog epochCatalog = catalogHistory.epochCatalog();
     CatalogVersion catalog = epochCatalog.catalog();
-    TableOptions.Retention retention = Horizons.retentionOf(table, catalog).orElse(null);
+    TableOptions.Retention retention = Horizons.runningRetentionOf(table, catalog).orElse(null);
     // No shard has had its say on a large write that has only just begun.
     if (retention == null
         || (!catalog.equals(before) && lastStagingOn(table, catalog) == catalogHistory.current())) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import dev.dunlin.core.MalformedException;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -47,13 +47,16 @@ class RecoveryTest {
   @Test
   void aLoggedWriteThatCannotBeReadIsNotSkipped() {
     Script script = scriptWithTable();
-    Incarnation shard = new Incarnation(script, 0, new Random(1), new Observations(), new TreeMap<>());
+    Incarnation shard =
+        new Incarnation(script, 0, new Random(1), new Observations(), new TreeMap<>());
     byte[] cutShort = {Command.WRITE};
     shard.worker.writes().apply(cutShort, 1, script.newLedger().epochCatalog(), true);
 
-    assertThatThrownBy(() -> {
-      while (shard.runTask()) {}
-    }).isInstanceOf(MalformedException.class);
+    assertThatThrownBy(
+            () -> {
+              while (shard.runTask()) {}
+            })
+        .isInstanceOf(MalformedException.class);
   }
 
   /** Large epochs take the paths that fold early, cut chunks, and load and resend in slices. */

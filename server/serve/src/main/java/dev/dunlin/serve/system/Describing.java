@@ -112,6 +112,9 @@ final class Describing {
             if (!kept.zone().equals(RetentionZone.UTC)) {
               options.add("timezone=" + kept.zone().name());
             }
+            if (kept.isPaused()) {
+              options.add("expiry_paused=true");
+            }
           });
     }
     return options;

@@ -58,9 +58,7 @@ record Namespaces(SearchPath path) {
 
   /** As SQL has it, with its schema. */
   String qualified(String fullName) {
-    return Names.quoteIfNeeded(schemas().schemaOf(fullName))
-        + "."
-        + Names.quoteIfNeeded(bare(fullName));
+    return Names.qualified(fullName, schemas());
   }
 
   /** As SQL has it, with its schema only if the search path would not find it. */

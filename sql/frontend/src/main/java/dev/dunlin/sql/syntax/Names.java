@@ -140,4 +140,11 @@ public final class Names {
         .mapToObj(part -> of(tokens.get(2 * part)))
         .toList();
   }
+
+  /** A relation's name as SQL has it, with its schema. */
+  public static String qualified(String fullName, Schemas schemas) {
+    return quoteIfNeeded(schemas.schemaOf(fullName))
+        + "."
+        + quoteIfNeeded(schemas.bareName(fullName));
+  }
 }
