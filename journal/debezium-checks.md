@@ -13,7 +13,7 @@ The cause is the same each time: the topic does not say what the connector has l
 | **Ask Connect's REST API and PostgreSQL's catalog** | Two more addresses. The catalog's half is in the package `upstream`, which knows nothing of Kafka |
 
 **The addresses are required**, for a new source whose events name a PostgreSQL database. With an optional check, the default would stay wrong in silence. Other producers of the format have no such database to ask.
-The sources of earlier releases go on without addresses, and stall only at events that could mean two things. `unchecked` is the way out, by name, so that one accepted risk does not turn off the rest.
+The sources of earlier releases go on without addresses, and stall only at events that could mean two things. `unchecked` is the way out, by name, so that one accepted risk does not turn off the rest. Format 9 [ended both](debezium-refusals.md): older sources need the addresses too, and only a check that cannot be made may be skipped.
 
 ## Stop, or read on
 

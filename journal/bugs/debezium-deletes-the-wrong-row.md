@@ -27,3 +27,7 @@ A delete is now compared with the transaction's own last event for that key, by 
 The next tester (a model) broke both ends of that. The checksums were of the events' text, so a column that got another type in between made a twin of a plain row. They are of the values now. And with no schemas, `SET id = id + 1` lost rows again.
 A filler is the same in every old row, so a column in which a transaction's old rows differ is sent, and is compared with no schema too. `WavesTest.withNoSchemaOldValuesThatVaryTellTwinsApart` and a third case of the test above failed without these. Each create's cells are now parsed twice.
 If the database changes the value itself with no event, by `ALTER COLUMN ... USING` or a renamed label, the events are exactly a twin's. That delete is a reject, where `89464723` applied it. A reject that can be seen was preferred to a twin that is lost in silence. That was [fixed later](debezium-rejects-a-true-delete.md).
+
+## Closed
+
+From format 9 on, no waiver lets a source follow a deferrable key or an index as the replica identity. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

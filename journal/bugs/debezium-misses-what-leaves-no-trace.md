@@ -22,3 +22,7 @@ Stalling every source over earlier records was weighed, and would have met nearl
 The source shows as running until the comparison gets to the row, and the time for that grows with the square of the table's size. Its place is not saved.
 It leaves out the values of floats, JSON, arrays and bytes, and the ends of long texts: `debezium_misses_earlier_settings`.
 It does not run if the tables need not be equal, or if the key is of a type that it cannot compare: `debezium_misses_a_brief_partition`. That script once gave the comparison no time. Its old case, with a wait, is now its control.
+
+## Closed
+
+From format 9 on, the comparison covers every value and any key, and a source that cannot make it shows as stalled. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

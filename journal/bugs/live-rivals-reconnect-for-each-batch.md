@@ -10,3 +10,7 @@
 **Fix.** None was tried. The clients could be kept between looks, but their buffers are outside the joint limit of memory, and each reader would hold a pair for each of the other's partitions.
 
 **Test.** None yet. A script that counts new connections was begun, but its control was not seen to pass.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

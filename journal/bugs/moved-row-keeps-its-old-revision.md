@@ -24,3 +24,7 @@ It was undone, since a second independent tester (a model) showed three faults o
 - It stalled at a bulk move of wide rows.
 
 Asking the source's own topic for the deleted revision would still wipe a correction that has that number by chance. A safe repair must know which source wrote the stored row.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

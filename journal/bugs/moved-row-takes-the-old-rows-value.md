@@ -20,3 +20,7 @@ Two ways were weighed, and neither was built.
 
 - Copying in any case would be wrong for a move that a connector sends again, since the old key may have another row by then.
 - A wave could be told which keys the commit's other waves delete first. That needs the order of all waves' events before any is drafted.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

@@ -16,3 +16,7 @@
 
 `new_source_misses_a_rivals_past`: the first source was given `start_offsets` before format 8. Its options then [do not say where it began](skip-hides-a-rivals-lost-records.md), so a skip looks like a late start.
 Reading the whole topic in both cases would be wrong for a late start: the new source would yield to rows that were never saved, which `SourceFamilyTest.aRivalsPastReachesBackToWhereItBeganAndNotToItsLastSkip` forbids. No code was tried.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

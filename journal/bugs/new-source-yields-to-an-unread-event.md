@@ -20,3 +20,7 @@
 |---|---|
 | Count nothing before the last skip as saved | After one skipped record, a new source would again delete all rows that had moved before it |
 | Drop an event only if the table has a row of its key | The new source's own first event makes that row, so its updates would be dropped |
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

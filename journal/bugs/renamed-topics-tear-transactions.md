@@ -24,3 +24,7 @@ If a transaction's end names the table of such a source that has had no event, i
 ## What is left
 
 `unlike_topic_tears_its_first_transaction`: nothing hints at an empty topic whose name has another form than the others', or whose source spells `brokers` otherwise. The same goes for one of another schema, if its name lacks that.
+
+## Closed
+
+From format 9 on, a source on an empty topic must be told its connector and table, and nothing is guessed. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

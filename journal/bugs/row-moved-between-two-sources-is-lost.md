@@ -25,3 +25,7 @@ A transaction waits up to 2 s for a quiet source of its table, and stalls with a
 A fixer (a model) tried to widen the rule for old events: a delete leaves any row whose key the other's topic has stored last, however long ago. That kept the moved row, and was taken out again.
 A table that is renamed has its inserts in the old topic and its deletes in the new one, and a test of that kept a deleted row. The rule would also read the other's whole topic at each start, and fail once that has lost the insert.
 A store of each row's source would end those two faults, but not the first. It was not built.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

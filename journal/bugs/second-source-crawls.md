@@ -17,3 +17,7 @@
 Each batch may still fetch the other's whole topic, so the time still grows with the square of the moved rows, though far more slowly. Larger topics were not tried.
 In `second_source_fetches_a_topic_many_times`, the broker sent 20 times the bytes of all topics for 150,000 moved rows, and 9 times for 50,000. With the keys in order it sent 5 times, at both sizes.
 To hold all that is needed of each record was weighed. It takes about 64 bytes for each, and so would help only where the topic is small.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

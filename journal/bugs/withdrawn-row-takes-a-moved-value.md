@@ -17,3 +17,7 @@ To look only in the batch was weighed. The outcome would depend on where a batch
 
 `twice_moved_row_lacks_its_value`: the old key's events lack the value too, since the row had changed its key before, or Kafka has lost them. The row is then still a reject. Earlier changes of key are not followed.
 To save the old key's row after all would lose the other source's row, with no sign.
+
+## Closed
+
+From format 9 on, a Debezium source is its table's only source, and the code and tests above are gone. See [Debezium: refuse what cannot be right](../debezium-refusals.md).

@@ -7,8 +7,8 @@ from scenes.shop import COLUMNS, Shop, before_an_upgrade
 
 def await_stall(cluster, source, offset, cause):
     def has_stalled():
-        rows = cluster.must(f"SELECT state, next_offset, last_error FROM dunlin.sources WHERE name = '{source}'")
-        return rows[0][:2] == ("stalled", offset) and cause in rows[0][2]
+        state, next_offset, error = status(cluster, source)
+        return (state, next_offset) == ("stalled", offset) and cause in error
 
     assert until(has_stalled, 60), status(cluster, source)
 

@@ -115,6 +115,22 @@ class SourceFamilyTest {
   }
 
   @Test
+  void aRowThatMovesBetweenTwoTablesIsInTheirUnionOnce(Rig rig) throws Exception {
+    Shop shop = Shop.of(rig, "united", 1);
+    rig.sql(
+        "CREATE MATERIALIZED VIEW united AS SELECT * FROM united_a UNION ALL SELECT * FROM united_b");
+    shop.send(shop.event("a", 0, 1, 1, 1, 1), shop.end(1, 1, 0));
+    rig.awaitRows("TABLE united", "1|1");
+    for (int n = 2; n <= 9; n++) {
+      shop.send(
+          shop.event(n % 2 == 0 ? "a" : "b", 0, n, 1, 1, n - 1).asDelete(), shop.end(n, 1, 1));
+      assertThat(rig.sql("TABLE united")).containsExactly("1|" + (n - 1));
+      shop.send(shop.event(n % 2 == 0 ? "b" : "a", 0, n, 1, 1, n));
+      Rig.await(() -> assertThat(rig.sql("TABLE united")).hasSize(1).actual(), List.of("1|" + n));
+    }
+  }
+
+  @Test
   void renamedTopicsOfOneConnectorWaitForEachOther(Rig rig) throws Exception {
     Shop shop = new Shop(rig, "routed", ".").create(1);
     shop.send(shop.event("a", 0, 1, 1, 1, 5), shop.event("b", 0, 1, 1, 1, -5), shop.end(1, 1, 1));

@@ -315,16 +315,91 @@ class UpstreamChecksTest {
     follow(name, PLAIN);
   }
 
-  @Test
-  void soDoesARowOfAPartitionThatNoCheckSaw() throws Exception {
-    follow("brief", PLAIN);
-    rig.sql("ALTER SOURCE up_brief SET (accept_table = 'true')");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"brief | INT | 2000", "brief_decimal | NUMERIC(9, 2) | 2000.50"})
+  void soDoesARowOfAPartitionThatNoCheckSaw(String name, String type, String key) throws Exception {
+    follow(name, "(id %s PRIMARY KEY, n INT)".formatted(type));
+    rig.sql("ALTER SOURCE up_%s SET (accept_table = 'true')".formatted(name));
     upstream(
         """
-        BEGIN; CREATE TABLE brief_1 PARTITION OF up_brief FOR VALUES IN (2000);
-        INSERT INTO up_brief VALUES (2000); DROP TABLE brief_1; COMMIT\
-        """);
-    awaitStall("brief", "key (2000) is not in the database");
+        BEGIN; CREATE TABLE %1$s_1 PARTITION OF up_%1$s FOR VALUES IN (%2$s);
+        INSERT INTO up_%1$s VALUES (%2$s); DROP TABLE %1$s_1; COMMIT\
+        """
+            .formatted(name, key));
+    awaitStall(name, "key (%s) is not in the database".formatted(key));
+  }
+
+  @Test
+  void soDoesAnotherValueOfAnyType() throws Exception {
+    String columns =
+        """
+        id NUMERIC(9, 2) PRIMARY KEY, body TEXT, share FLOAT8, weight TEXT, doc JSONB, raw BYTEA, encoded TEXT, ns INT[], floats JSONB,
+        prices JSONB, days DATE[], pairs JSONB, took TEXT, paid TEXT, flag TEXT, host TEXT, code CHAR(5)\
+        """;
+    // Each has its own table, so that all wait for the same heartbeats. The first column that
+    // differs is named, so the last one shows that all before it are taken for equal.
+    Map<String, String> changes =
+        Map.of(
+            "body", "left(body, 200)",
+            "share", "1.0000001e-7",
+            "doc", "'{\"a\": [1.1]}'",
+            "raw", "'\\x00fe'",
+            "ns", "'{1, 2}'",
+            "floats", "'[1, 0.00001]'",
+            "took", "'P1Y'",
+            "code", "'abc'");
+    for (Map.Entry<String, String> change : changes.entrySet()) {
+      String name = "up_valued_" + change.getKey();
+      rig.sql("CREATE TABLE %s (%s)".formatted(name, columns));
+      rig.sql(
+          "CREATE SOURCE %1$s INTO %1$s WITH (%2$s, unchecked = 'rows')"
+              .formatted(name, options("shop", PREFIX + ".public.up_valued")));
+    }
+    for (Map.Entry<String, String> change : changes.entrySet()) {
+      String name = "up_valued_" + change.getKey();
+      rig.awaitRows("SELECT count(*) FROM " + name, "2");
+      rig.sql(
+          "UPDATE %s SET %s = %s WHERE id = 100"
+              .formatted(name, change.getKey(), change.getValue()));
+      rig.sql("ALTER SOURCE %s SET (unchecked = '')".formatted(name));
+    }
+    for (String column : changes.keySet()) {
+      awaitStall("valued_" + column, "key (100.00) has another value of \"%s\"".formatted(column));
+      rig.sql("DROP SOURCE up_valued_" + column);
+    }
+  }
+
+  @Test
+  void aColumnThatCannotBeComparedShows() throws Exception {
+    rig.sql("CREATE TABLE up_spotted (id NUMERIC(9, 2) PRIMARY KEY, spot JSONB)");
+    rig.sql(
+        "CREATE SOURCE up_spotted INTO up_spotted WITH (%s)"
+            .formatted(options("shop", PREFIX + ".public.up_valued")));
+    String error = awaitStall("spotted", "has a form of Debezium");
+    rig.sql(error.substring(error.lastIndexOf("ALTER SOURCE")));
+    awaitRunning("spotted");
+  }
+
+  @Test
+  void anAcceptedTableIsComparedToTheEndsOfItsLargeValues() throws Exception {
+    follow("bulky", "(id INT PRIMARY KEY, body TEXT)");
+    rig.awaitRows("SELECT count(*) FROM up_bulky", "200");
+    rig.sql("UPDATE up_bulky SET body = left(body, 99999) WHERE id = 199");
+    rig.sql("ALTER SOURCE up_bulky SET (accept_table = 'true')");
+    awaitStall("bulky", "key (199) has another value");
+  }
+
+  @Test
+  void aTableWithARetentionMayLackOnlyItsOldRows() throws Exception {
+    follow(
+        "aging",
+        "(id INT PRIMARY KEY, at TIMESTAMPTZ NOT NULL) WITH (event_time = 'at', retention = '1 day')");
+    rig.awaitRows("SELECT count(*) FROM up_aging", "2");
+    rig.sql("DELETE FROM up_aging WHERE id = 3");
+    rig.sql("ALTER SOURCE up_aging SET (accept_table = 'true')");
+    awaitStall("aging", "key (3) is only in the database");
   }
 
   @Test
@@ -352,7 +427,7 @@ class UpstreamChecksTest {
             .formatted(
                 options("shop", topic)
                     .replaceFirst("database_username = '\\w+'", "database_username = 'onlooker'")));
-    awaitStall("private", "Grant");
+    awaitStall("private", "needs SELECT");
     upstream("GRANT pg_read_all_data TO onlooker");
     awaitStall("private", "key (1) has another value");
   }

@@ -10,7 +10,6 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
-import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
 import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.plan.connect.FedColumns;
@@ -64,9 +63,7 @@ public final class Preflight {
     return switch (change) {
       case ConnectorChange.Create(Connector given, boolean ifNotExists) -> {
         checkFormat(given, catalog);
-        if (isNew) {
-          ConnectorTables.checkSharing(given, catalog);
-        }
+
         Connector known = given.with(learn(given, Optional.empty(), catalog));
         if (isNew) {
           checkRegistry(given, catalog);

@@ -11,6 +11,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SortKey;
+import dev.dunlin.plan.connect.Option;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * if the source then saves all that the database had, and neither row has changed.
  */
 final class RowComparison {
-  private static final int PAGE_ROWS = 1_000;
+
   private static final int SUSPECTS_MAX = 500;
   private static final long LOOK_MILLIS = 1_000;
   private static final long LOOK_MILLIS_MAX = 10_000;
@@ -66,8 +67,7 @@ final class RowComparison {
     List<@Nullable Object> last = List.of();
     while (true) {
       long startMillis = Shift.nowMillis();
-      SequencedMap<List<@Nullable Object>, UpstreamRows.Row> theirs =
-          upstream.after(last, PAGE_ROWS);
+      SequencedMap<List<@Nullable Object>, UpstreamRows.Row> theirs = upstream.after(last);
       Map<List<@Nullable Object>, List<@Nullable Object>> ours = ownRows(theirs.keySet());
       for (List<@Nullable Object> key : theirs.keySet()) {
         if (difference(theirs.get(key), ours.get(key)).isPresent()) {
@@ -75,7 +75,7 @@ final class RowComparison {
         }
         last = key;
       }
-      if (theirs.size() < PAGE_ROWS) {
+      if (theirs.isEmpty()) {
         return findLeftOver();
       }
       Optional<Finding> found = endPage(startMillis);
@@ -106,14 +106,14 @@ final class RowComparison {
     while (true) {
       long startMillis = Shift.nowMillis();
       List<List<@Nullable Object>> keys = ownKeysAfter(last);
-      Set<List<@Nullable Object>> theirs = upstream.of(keys).keySet();
+      Set<List<@Nullable Object>> theirs = upstream.of(keys, false).keySet();
       for (List<@Nullable Object> key : keys) {
         if (!theirs.contains(key)) {
           suspects.add(key);
         }
         last = key;
       }
-      if (keys.size() < PAGE_ROWS) {
+      if (keys.size() < UpstreamRows.PAGE_ROWS) {
         return prove();
       }
       Optional<Finding> found = endPage(startMillis);
@@ -132,11 +132,11 @@ final class RowComparison {
     if (suspects.isEmpty()) {
       return Optional.empty();
     }
-    Map<List<@Nullable Object>, UpstreamRows.Row> theirsBefore = upstream.of(suspects);
+    Map<List<@Nullable Object>, UpstreamRows.Row> theirsBefore = upstream.of(suspects, true);
     Map<List<@Nullable Object>, List<@Nullable Object>> oursBefore = ownRows(suspects);
     awaitDatabase();
     Map<List<@Nullable Object>, List<@Nullable Object>> ours = ownRows(suspects);
-    Map<List<@Nullable Object>, UpstreamRows.Row> theirs = upstream.of(suspects);
+    Map<List<@Nullable Object>, UpstreamRows.Row> theirs = upstream.of(suspects, true);
     for (List<@Nullable Object> key : suspects) {
       Optional<String> difference = difference(theirs.get(key), ours.get(key));
       if (difference.isPresent()
@@ -159,10 +159,22 @@ final class RowComparison {
       return ours == null ? Optional.empty() : Optional.of("is not in the database");
     }
     return ours == null
-        ? Optional.of("is only in the database")
+        ? Optional.of("is only in the database").filter(_ -> !mayLack(theirs))
         : upstream
             .difference(theirs, ours)
             .map("has another value of \"%s\" in the database"::formatted);
+  }
+
+  /** The user has asked for fewer rows if the source began late, or the table has a retention. */
+  private boolean mayLack(UpstreamRows.Row row) {
+    return shift
+            .connector
+            .option(Option.START)
+            .filter(start -> !start.equalsIgnoreCase("earliest"))
+            .isPresent()
+        || table.options().retention().stream()
+            .anyMatch(
+                kept -> kept.isTooOld(row.cells().toArray(), shift.database.clockMicrosFor(table)));
   }
 
   /** Connect confirms a place to the slot only once Kafka has all events before it. */
@@ -224,7 +236,7 @@ final class RowComparison {
                 table.primaryKey().stream().map(table.fields()::get).toList(),
                 order,
                 0,
-                PAGE_ROWS));
+                UpstreamRows.PAGE_ROWS));
     List<List<@Nullable Object>> page = new ArrayList<>();
     for (int row = 0; row < keys.size(); row++) {
       page.add(keys.row(row));

@@ -10,44 +10,36 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Option;
-import java.lang.System.Logger.Level;
-import java.sql.SQLException;
+import dev.dunlin.rows.json.JsonRow;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 
 /**
- * Runs a {@link RowComparison} beside a source's first reader: once if the topic had records before
- * the source checked their connector, and always if the database's table is partitioned.
+ * Runs a {@link RowComparison} beside a source's first reader: once whenever {@link
+ * Option#COMPARISON_DUE} is set, and always if the database's table is partitioned.
  */
 final class RowWatch {
-  private static final System.Logger LOG = System.getLogger(RowWatch.class.getName());
-  private static final long RETRY_MILLIS = 60_000;
-  private static final long DENIED_RETRY_MILLIS = 5_000;
+  private static final long RETRY_MILLIS = 10_000;
 
   private final Shift shift;
   private final Connector source;
   private @Nullable Future<Optional<Finding>> running;
   private long startAtMillis = Shift.nowMillis();
-  private String lastFailure = "";
-  private volatile boolean isDenied;
+  private volatile Optional<Finding> obstacle = Optional.empty();
 
   RowWatch(Shift shift, Connector source) {
     this.shift = shift;
     this.source = source;
   }
 
-  /** Present while a comparison is due, and the database does not allow it. */
-  Optional<Finding> denial() {
-    return isDenied
-        ? Optional.of(
-            Check.ROWS.found(
-                "only its rows can tell whether the table is right, and the source may not read all of the database's",
-                "Grant its user SELECT on that table, and BYPASSRLS if that has a policy."))
-        : Optional.empty();
+  /** Present while a comparison is due, and cannot be made. */
+  Optional<Finding> obstacle() {
+    return obstacle;
   }
 
   /** Gives the options to log once a comparison has ended. It never waits. */
@@ -66,13 +58,9 @@ final class RowWatch {
           .orElse(Map.of(Option.COMPARISON_DUE, ""));
     } else if (running.state() == Future.State.FAILED) {
       shift.checkRunning();
-      String failure = Outcomes.describe(running.exceptionNow(), source);
-      if (!failure.equals(lastFailure)) {
-        LOG.log(
-            Level.WARNING,
-            "%s cannot compare its rows with the database's: %s".formatted(source, failure));
-      }
-      lastFailure = failure;
+      noteObstacle(
+          Outcomes.describe(running.exceptionNow(), source),
+          "Its user needs SELECT on that table, and BYPASSRLS if that has a policy.");
       running = null;
       startAtMillis = Shift.nowMillis() + RETRY_MILLIS;
     }
@@ -84,38 +72,43 @@ final class RowWatch {
     if (!(isFirst || table.isPartitioned())
         || !shift.parts.contains(0)
         || Shift.nowMillis() < startAtMillis
-        || !mustBeEqual(local)) {
+        || new Unchecked(source).has(Check.ROWS)) {
       return;
     }
+    RowMaker maker = new RowMaker(source, local);
+    JsonRow given = new JsonRow(local.fields());
     UpstreamRows rows =
         new UpstreamRows(
             new UpstreamDatabase(source),
             table,
             local,
-            ConnectorTables.timestampColumn(source, local));
-    if (rows.hasKey()) {
-      RowComparison comparison = new RowComparison(shift, local, rows, slot);
-      FutureTask<Optional<Finding>> task =
-          new FutureTask<>(() -> {
-            awaitRight(rows);
-            return isFirst ? comparison.compareAll() : Optional.of(comparison.watchPartitions());
-          });
-      running = task;
-      Thread.startVirtualThread(task);
+            ConnectorTables.timestampColumn(source, local),
+            (column, text) -> {
+              given.set(column, JsonToken.VALUE_STRING, text);
+              return maker.cell(given, column, (_, _, same) -> same);
+            });
+    Optional<String> uncompared = rows.findUncompared(!isFirst);
+    if (uncompared.isPresent()) {
+      noteObstacle(
+          "the column \"%s\" has a form of Debezium's own".formatted(uncompared.get()),
+          "Give it one type on both sides, or use a table that lacks it.");
+      return;
     }
+    RowComparison comparison = new RowComparison(shift, local, rows, slot);
+    FutureTask<Optional<Finding>> task =
+        new FutureTask<>(() -> {
+          rows.checkMayRead();
+          obstacle = Optional.empty();
+          return isFirst ? comparison.compareAll() : Optional.of(comparison.watchPartitions());
+        });
+    running = task;
+    Thread.startVirtualThread(task);
   }
 
-  private void awaitRight(UpstreamRows rows) throws SQLException {
-    while (!rows.mayRead()) {
-      isDenied = true;
-      shift.pause(DENIED_RETRY_MILLIS);
-    }
-    isDenied = false;
-  }
-
-  private boolean mustBeEqual(Relation.Table local) {
-    return !new Unchecked(source).has(Check.ROWS)
-        && source.option(Option.START).filter(start -> !start.equals("earliest")).isEmpty()
-        && local.options().retention().isEmpty();
+  private void noteObstacle(String cause, String remedy) {
+    obstacle =
+        Optional.of(
+            Check.ROWS.found(
+                "the source cannot compare its rows with the database's: " + cause, remedy));
   }
 }

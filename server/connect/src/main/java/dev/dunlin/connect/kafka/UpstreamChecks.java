@@ -157,7 +157,7 @@ final class UpstreamChecks {
         Option.EARLIER_CHANGES,
         EarlierChanges.text(earlierChanges(table, local, oldest)),
         Option.COMPARISON_DUE,
-        oldest.isEmpty() ? source.option(Option.COMPARISON_DUE).orElse("") : "true");
+        "true");
   }
 
   private List<OptionalLong> oldestTransactions(Relation.Table local) {

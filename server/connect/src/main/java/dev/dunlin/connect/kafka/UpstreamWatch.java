@@ -122,7 +122,7 @@ final class UpstreamWatch {
             .or(() ->
                 latest
                     .failure()
-                    .or(() -> rows.denial().map(List::of).map(unchecked::stall))
+                    .or(() -> rows.obstacle().map(List::of).map(unchecked::stall))
                     .map(failure -> "reading goes on, but " + Outcomes.describe(failure)));
   }
 

@@ -1,12 +1,14 @@
 package dev.dunlin.connect.upstream;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.Type.Kind;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.Decimals;
+import dev.dunlin.expr.value.JsonText;
 import dev.dunlin.plan.Relation;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -15,10 +17,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,95 +28,130 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows of PostgreSQL's table, to compare them with the copy's. They have only the values that
- * must be the same on both sides. Each call takes a connection of its own.
+ * Reads rows of PostgreSQL's table, to compare them with the copy's. Each call takes a connection
+ * of its own.
  */
 public final class UpstreamRows {
-  /** Of a text outside the key, only so many are read. */
+  public static final int PAGE_ROWS = 1_000;
+
+  /** A longer value is compared by its digest, so that a page takes little memory. */
   private static final int CHARACTERS_MAX = 100;
 
-  /** It stands for a value that is not compared. */
-  private static final String SOME_VALUE = "";
+  /** The driver's SQLSTATE for a result that is larger than its buffer. */
+  private static final String TOO_LARGE = "08S01";
 
-  private static final Set<Kind> INTEGERS = Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT);
-
-  /** {@code cells} are as wide as the copy. {@code writtenBy} changes with each update. */
+  /**
+   * {@code cells} are as wide as the copy, and as {@link #comparedCells} gives them. {@code
+   * writtenBy} changes with each update.
+   */
   public record Row(List<@Nullable Object> cells, String writtenBy) {}
+
+  /** Gives the cell that the source would store for a text, or throws. */
+  public interface CellReader {
+    @Nullable Object read(int column, String text);
+  }
 
   private final UpstreamDatabase database;
   private final UpstreamTable table;
   private final Relation.Table local;
+  private final CellReader reader;
 
-  /** The quoted names, by the places in the copy. */
-  private final Map<Integer, String> columns = new TreeMap<>();
+  /** The quoted names of all followed columns, by their places in the copy. */
+  private final Map<Integer, String> names = new TreeMap<>();
 
-  /** The same for the columns of other types, of which only the NULLs are compared. */
-  private final Map<Integer, String> inexact = new TreeMap<>();
+  /** Those of them that can be compared. */
+  private final Map<Integer, ComparedColumn> columns = new TreeMap<>();
+
+  /** It shrinks once a page has been too large. */
+  private int pageRows = PAGE_ROWS;
 
   /** {@code leftOut} is a column of the copy that gets its values elsewhere. */
   public UpstreamRows(
-      UpstreamDatabase database, UpstreamTable table, Relation.Table local, OptionalInt leftOut) {
+      UpstreamDatabase database,
+      UpstreamTable table,
+      Relation.Table local,
+      OptionalInt leftOut,
+      CellReader reader) {
     this.database = database;
     this.table = table;
     this.local = local;
+    this.reader = reader;
     for (UpstreamTable.Column column : table.columnsFollowedBy(local)) {
       int place = column.placeIn(local).orElseThrow();
+      Type type = local.types().get(place);
       if (place != leftOut.orElse(-1)) {
-        (isExact(column, local.types().get(place)) ? columns : inexact)
-            .put(place, '"' + column.name().replace("\"", "\"\"") + '"');
+        names.put(place, "t.\"" + column.name().replace("\"", "\"\"") + '"');
+        ComparedColumn.of(column, type)
+            .filter(compared -> compared.findsRows(type) || !local.primaryKey().contains(place))
+            .ifPresent(compared -> columns.put(place, compared));
       }
     }
   }
 
-  /** If not, nothing can be read. */
-  public boolean hasKey() {
-    return !local.primaryKey().isEmpty() && columns.keySet().containsAll(local.primaryKey());
+  /** The name of a column that cannot be compared. Nothing can be read if it is in the key. */
+  public Optional<String> findUncompared(boolean onlyOfKey) {
+    return Stream.concat(
+            local.primaryKey().stream(), onlyOfKey ? Stream.empty() : names.keySet().stream())
+        .filter(c -> !columns.containsKey(c))
+        .findFirst()
+        .map(c -> local.fields().get(c).name());
   }
 
-  /** Whether the database's user may select all rows. */
-  public boolean mayRead() throws SQLException {
-    try {
-      var _ = after(List.of(), 0);
-      return true;
-    } catch (SQLException error) {
-      if (SqlState.PERMISSION_DENIED.equals(error.getSQLState())) {
-        return false;
+  /** Throws unless the database's user may select all rows. */
+  public void checkMayRead() throws SQLException {
+    var _ = read("LIMIT 0", List.of(), columns.keySet());
+  }
+
+  /** The next rows in the order of their keys, or none at the end. An empty key is before all. */
+  public SequencedMap<List<@Nullable Object>, Row> after(List<@Nullable Object> key)
+      throws SQLException {
+    String later = key.isEmpty() ? "" : "WHERE (%s) > %s".formatted(keyNames(), keyMarks());
+    while (true) {
+      try {
+        return read(
+            "%s ORDER BY %s LIMIT %d".formatted(later, keyNames(), pageRows),
+            key.isEmpty() ? List.of() : List.of(key),
+            columns.keySet());
+      } catch (SQLException error) {
+        shrinkPageOrThrow(error);
       }
-      throw error;
     }
   }
 
-  /** So many rows in the order of their keys. An empty key is before all. */
-  public SequencedMap<List<@Nullable Object>, Row> after(List<@Nullable Object> key, int count)
-      throws SQLException {
-    String order = " ORDER BY %s LIMIT %d".formatted(keyNames(), count);
-    return key.isEmpty()
-        ? read(order, List.of())
-        : read("WHERE (%s) > %s%s".formatted(keyNames(), keyMarks(), order), List.of(key));
-  }
-
-  public Map<List<@Nullable Object>, Row> of(Collection<List<@Nullable Object>> keys)
-      throws SQLException {
-    String marks = String.join(", ", Collections.nCopies(keys.size(), keyMarks()));
-    return keys.isEmpty()
-        ? Map.of()
-        : read("WHERE (%s) IN (%s)".formatted(keyNames(), marks), keys);
+  /** The rows that the database has of these keys. Without values, their other cells are NULL. */
+  public Map<List<@Nullable Object>, Row> of(
+      Collection<List<@Nullable Object>> keys, boolean withValues) throws SQLException {
+    Map<List<@Nullable Object>, Row> rows = new HashMap<>();
+    List<List<@Nullable Object>> left = new ArrayList<>(keys);
+    while (!left.isEmpty()) {
+      List<List<@Nullable Object>> some =
+          left.subList(0, Math.min(withValues ? pageRows : PAGE_ROWS, left.size()));
+      String marks = String.join(", ", Collections.nCopies(some.size(), keyMarks()));
+      try {
+        rows.putAll(
+            read(
+                "WHERE (%s) IN (%s)".formatted(keyNames(), marks),
+                some,
+                withValues ? columns.keySet() : local.primaryKey()));
+        some.clear();
+      } catch (SQLException error) {
+        shrinkPageOrThrow(error);
+      }
+    }
+    return rows;
   }
 
   /** The name of a column in which a row of the copy has another value. */
   public Optional<String> difference(Row theirs, List<@Nullable Object> ours) {
-    // Some values arrive as NULL by right, such as JSON's null.
-    return Stream.concat(
-            columns.keySet().stream(),
-            inexact.keySet().stream().filter(c -> theirs.cells().get(c) == null))
-        .filter(c -> !isSame(theirs.cells().get(c), ours.get(c)))
+    return columns.keySet().stream()
+        .filter(c -> !Objects.equals(theirs.cells().get(c), ours.get(c)))
         .findFirst()
         .map(c -> local.fields().get(c).name());
   }
@@ -155,46 +192,54 @@ public final class UpstreamRows {
     return texts;
   }
 
-  /** What is needed of a row of the copy, whose values may be large. */
+  /** A row of the copy, in a form that is equal to the database's just if their values are. */
   public List<@Nullable Object> comparedCells(List<@Nullable Object> row) {
-    List<@Nullable Object> cells = new ArrayList<>();
-    for (int c = 0; c < row.size(); c++) {
-      Object cell = columns.containsKey(c) || row.get(c) == null ? row.get(c) : SOME_VALUE;
-      // A character may take two of Java's.
-      cells.add(
-          cell instanceof String text && !local.primaryKey().contains(c)
-              ? text.substring(0, Math.min(text.length(), 2 * CHARACTERS_MAX))
-              : cell);
-    }
+    List<@Nullable Object> cells = nullCells();
+    columns.forEach((c, column) -> {
+      Object cell = row.get(c);
+      Type type = local.types().get(c);
+      if (cell != null) {
+        cells.set(
+            c,
+            column.type().equals(type)
+                ? compared(c, cell)
+                : parse(c, TextFormat.format(type, cell)));
+      }
+    });
     return cells;
   }
 
-  private SequencedMap<List<@Nullable Object>, Row> read(
-      String clauses, Collection<List<@Nullable Object>> keys) throws SQLException {
-    List<String> values = new ArrayList<>();
-    for (List<@Nullable Object> key : keys) {
-      values.addAll(textsOf(key));
+  private List<@Nullable Object> nullCells() {
+    List<@Nullable Object> cells = new ArrayList<>();
+    local.fields().forEach(_ -> cells.add(null));
+    return cells;
+  }
+
+  private void shrinkPageOrThrow(SQLException error) throws SQLException {
+    if (pageRows == 1 || !TOO_LARGE.equals(error.getSQLState())) {
+      throw error;
     }
-    StringBuilder select = new StringBuilder("SELECT t.xmin::text");
-    columns.forEach((place, name) ->
-        select.append(
-            local.primaryKey().contains(place)
-                ? ", t.%s::text".formatted(name)
-                : ", left(t.%s::text, %d)".formatted(name, CHARACTERS_MAX)));
-    inexact
-        .values()
-        .forEach(name -> select.append(", nullif(num_nonnulls(t.%s), 0)".formatted(name)));
+    pageRows = Math.ceilDiv(pageRows, 4);
+  }
+
+  private SequencedMap<List<@Nullable Object>, Row> read(
+      String clauses, Collection<List<@Nullable Object>> keys, Collection<Integer> places)
+      throws SQLException {
+    List<String> values = keys.stream().flatMap(key -> textsOf(key).stream()).toList();
+    String selected =
+        places.stream()
+            .map(c -> requireNonNull(columns.get(c)).sql().formatted(names.get(c)))
+            .collect(Collectors.joining(", "));
     SequencedMap<List<@Nullable Object>, Row> rows = new LinkedHashMap<>();
     for (List<@Nullable String> texts :
-        query("%s FROM %s t %s".formatted(select, table.name(), clauses), values)) {
-      List<@Nullable Object> cells = new ArrayList<>();
+        query(
+            "SELECT t.xmin::text, %s FROM %s t %s".formatted(selected, table.name(), clauses),
+            values)) {
+      List<@Nullable Object> cells = nullCells();
       int next = 1;
-      for (int c = 0; c < local.fields().size(); c++) {
-        String text = columns.containsKey(c) ? texts.get(next++) : null;
-        cells.add(text == null ? null : parse(c, text));
-      }
-      for (int c : inexact.keySet()) {
-        cells.set(c, texts.get(next++) == null ? null : SOME_VALUE);
+      for (int c : places) {
+        String text = texts.get(next++);
+        cells.set(c, text == null ? null : parse(c, text));
       }
       rows.put(keyOf(cells), new Row(cells, requireNonNull(texts.getFirst())));
     }
@@ -202,15 +247,35 @@ public final class UpstreamRows {
   }
 
   /** A value that the copy cannot hold stays a text, and so equals none of its own. */
-  private Object parse(int column, String text) {
+  private @Nullable Object parse(int column, String text) {
+    Type type = requireNonNull(columns.get(column)).type();
     try {
-      return TextFormat.parse(local.types().get(column), text, ZoneOffset.UTC);
+      Object cell =
+          type.equals(local.types().get(column))
+              ? reader.read(column, text)
+              : TextFormat.parse(type, text);
+      return cell == null ? null : compared(column, cell);
     } catch (SqlException unfit) {
       if (local.primaryKey().contains(column)) {
         throw unfit;
       }
-      return text;
+      return shortened(text);
     }
+  }
+
+  /** Equal numbers may have other scales. A key must stay a cell, to be looked up. */
+  private Object compared(int column, Object cell) {
+    Type type = requireNonNull(columns.get(column)).type();
+    if (cell instanceof BigDecimal number && type.scale() == Type.ANY) {
+      return Decimals.trimScale(number);
+    }
+    return cell instanceof String text && !local.primaryKey().contains(column)
+        ? shortened(type.kind() == Kind.JSONB ? JsonText.canonical(text) : text)
+        : cell;
+  }
+
+  private static Object shortened(String text) {
+    return text.length() > CHARACTERS_MAX ? UUID.nameUUIDFromBytes(text.getBytes(UTF_8)) : text;
   }
 
   private List<List<@Nullable String>> query(String sql, List<String> values) throws SQLException {
@@ -220,6 +285,8 @@ public final class UpstreamRows {
           PreparedStatement query = connection.prepareStatement(sql)) {
         // A policy then gives an error, and does not hide rows.
         settings.execute("SET LOCAL row_security = off");
+        settings.execute(
+            "SET LOCAL TimeZone = UTC; SET LOCAL IntervalStyle = postgres; SET LOCAL extra_float_digits = 1");
         for (int at = 0; at < values.size(); at++) {
           query.setObject(at + 1, values.get(at), Types.OTHER);
         }
@@ -239,37 +306,10 @@ public final class UpstreamRows {
   }
 
   private String keyNames() {
-    return local.primaryKey().stream()
-        .map(c -> "t." + columns.get(c))
-        .collect(Collectors.joining(", "));
+    return local.primaryKey().stream().map(names::get).collect(Collectors.joining(", "));
   }
 
   private String keyMarks() {
     return "(" + String.join(", ", Collections.nCopies(local.primaryKey().size(), "?")) + ")";
-  }
-
-  private static boolean isSame(@Nullable Object theirs, @Nullable Object ours) {
-    if (theirs instanceof BigDecimal their && ours instanceof BigDecimal our) {
-      return their.compareTo(our) == 0 || their.toPlainString().length() >= CHARACTERS_MAX - 1;
-    }
-    return (theirs instanceof String start && start.length() >= CHARACTERS_MAX)
-        ? (ours instanceof String text && text.startsWith(start))
-        : Objects.equals(theirs, ours);
-  }
-
-  /** A numeric key may have another scale on each side, and would not be found. */
-  private boolean isExact(UpstreamTable.Column column, Type type) {
-    Kind kind = type.kind();
-    return switch (column.isArray() ? column.type() : column.baseType()) {
-      case "bool" -> kind == Kind.BOOLEAN;
-      case "int2", "int4", "int8" -> INTEGERS.contains(kind);
-      case "numeric" -> kind == Kind.NUMERIC && !table.key().contains(column.name());
-      case "text", "varchar" -> kind == Kind.TEXT || kind == Kind.VARCHAR;
-      case "uuid" -> kind == Kind.UUID || kind == Kind.TEXT;
-      case "date" -> kind == Kind.DATE;
-      case "timestamp" -> kind == Kind.TIMESTAMP && !type.hasTimePrecision();
-      case "timestamptz" -> kind == Kind.TIMESTAMPTZ && !type.hasTimePrecision();
-      default -> !column.labels().isEmpty() && !column.isArray() && kind == Kind.TEXT;
-    };
   }
 }

@@ -8,6 +8,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
@@ -146,6 +147,9 @@ public final class ConnectorTables {
             SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a table".formatted(relation.name()));
       }
       checkTarget(connector, table);
+      if (catalog.level().isAtLeast(Level.V9)) {
+        checkSharing(connector, catalog);
+      }
       checkNotUsed(table.name(), catalog, kind -> kind == Connector.Kind.SUBSCRIPTION);
       catalog.find(connector.rejects()).ifPresent(found -> checkRejects(connector, found));
     }
@@ -165,7 +169,7 @@ public final class ConnectorTables {
    */
   public static void checkSharing(Connector source, Catalog catalog) {
     for (Connector other : otherSources(source, catalog)) {
-      if (source.kind() == Connector.Kind.SOURCE && (source.isDebezium() || other.isDebezium())) {
+      if (source.isDebezium() || other.isDebezium()) {
         throw new SqlException(
                 SqlState.DEPENDENTS_EXIST,
                 "a Debezium source must be its table's only source, and %s feeds \"%s\" too"

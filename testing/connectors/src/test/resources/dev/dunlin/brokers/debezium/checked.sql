@@ -84,3 +84,19 @@ CREATE TABLE brief_rest PARTITION OF up_brief DEFAULT;
 INSERT INTO up_brief SELECT generate_series(1, 1500), 0;
 CREATE TABLE up_defaulted (id int PRIMARY KEY, n int DEFAULT 30);
 INSERT INTO up_defaulted SELECT generate_series(1, 1500), NULL;
+CREATE TABLE up_brief_decimal (id numeric(9, 2) PRIMARY KEY, n int) PARTITION BY LIST (id);
+CREATE TABLE brief_decimal_rest PARTITION OF up_brief_decimal DEFAULT;
+INSERT INTO up_brief_decimal VALUES (1.5, 0);
+CREATE EXTENSION hstore;
+CREATE TABLE up_valued (
+  id numeric PRIMARY KEY, body text, share float8, weight real, doc jsonb, raw bytea, encoded bytea, ns int[], floats float8[],
+  prices numeric[], days date[], pairs hstore, took interval, paid timestamptz, flag bool, host inet, code char(5), spot point);
+ALTER TABLE up_valued REPLICA IDENTITY FULL;
+INSERT INTO up_valued VALUES (
+  100.0, repeat('x', 300), 1e-7, 1.1, '{"a": [1.10, null]}', '\x00ff', repeat('y', 90)::bytea, '{1, NULL}', '{1, 1e-5, 1e20}',
+  '{1.50}', '{2026-03-04}', 'a => 1, b => NULL', '1 year -2 days 3.5 s', '2026-03-04 10:00+02', true, '10.0.0.1', 'ab', '(1, 2)');
+INSERT INTO up_valued (id) VALUES (2);
+CREATE TABLE up_bulky (id int PRIMARY KEY, body text);
+INSERT INTO up_bulky SELECT generate_series(1, 200), repeat('z', 100000);
+CREATE TABLE up_aging (id int PRIMARY KEY, at timestamptz NOT NULL);
+INSERT INTO up_aging VALUES (1, now() - interval '30 days'), (2, now()), (3, now());
