@@ -12,4 +12,6 @@
 
 **Test.** `SilenceCheckTest` checks the rule. Dropping packets takes a network namespace, so only `departed_clients_write_lands_late` shows the bug itself.
 
-**Cost.** One system call for each connection every 20 to 29 s. Before Linux 6.15, probes of a window that has long been full are up to 2 minutes apart. Without epoll, as on macOS, there are only keep-alives: `cut_off_write_lands_late_without_epoll` switches epoll off, and the old write landed after 54 s.
+**Cost.** One system call for each connection every 20 to 29 s. Before Linux 6.15, probes of a window that has long been full are up to 2 minutes apart.
+
+**Without epoll,** as on macOS, there are only keep-alives, and the old write still landed after 54 s. Java's own sockets cannot read `TCP_INFO`. Such a node now listens only on loopback, where no partition can hold a write back. `WithoutEpollTest` checks that.

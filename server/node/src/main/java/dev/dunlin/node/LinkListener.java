@@ -70,11 +70,13 @@ final class LinkListener implements AutoCloseable {
   LinkListener(Address address, Optional<Tls> tls, Answer introduction) {
     this.tls = tls;
     InetSocketAddress resolved = address.resolve();
-    if (tls.isEmpty() && !resolved.isUnresolved() && !resolved.getAddress().isLoopbackAddress()) {
-      close();
-      throw new NodeException(
-          "%s is beyond loopback, where a node needs credentials: make them once with `dunlin init --credentials C`, and give every node --credentials C"
-              .formatted(address));
+    if (!resolved.isUnresolved() && !resolved.getAddress().isLoopbackAddress()) {
+      try {
+        checkSuitsNetworks(address);
+      } catch (NodeException refusal) {
+        close();
+        throw refusal;
+      }
     }
     this.introduction = () -> introduction;
     ChannelFuture bound =
@@ -107,6 +109,15 @@ final class LinkListener implements AutoCloseable {
     }
     listener = bound.channel();
     tls.ifPresent(own -> loop.scheduleAtFixedRate(own::warnOfExpiry, 0, 1, TimeUnit.DAYS));
+  }
+
+  private void checkSuitsNetworks(Address address) {
+    Transport.checkSuitsNetworks(address);
+    if (tls.isEmpty()) {
+      throw new NodeException(
+          "%s is beyond loopback, where a node needs credentials: make them once with `dunlin init --credentials C`, and give every node --credentials C"
+              .formatted(address));
+    }
   }
 
   /**

@@ -29,7 +29,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 
-/** Netty's epoll transport where it loads, and NIO elsewhere. */
+/** Netty's epoll transport where it loads, and NIO elsewhere, which serves only loopback. */
 final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
@@ -53,6 +53,19 @@ final class Transport {
 
   static String name() {
     return EPOLL ? "epoll" : "NIO";
+  }
+
+  /**
+   * Throws unless it can end the connection of a client that a network has cut off. Without epoll
+   * it has only keep-alives, which the kernel does not send while an answer is under way.
+   */
+  static void checkSuitsNetworks(Address address) {
+    if (!EPOLL) {
+      throw new NodeException(
+          "%s is beyond loopback, where a node needs Linux's epoll to end the connections of cut-off clients, and that did not load (%s). Run it on Linux, or listen on 127.0.0.1. If the temporary folder cannot hold programs, name another with -Dio.netty.native.workdir"
+              .formatted(address, Epoll.unavailabilityCause()),
+          Epoll.unavailabilityCause());
+    }
   }
 
   static SingleThreadIoEventLoop newLoop(String name) {
