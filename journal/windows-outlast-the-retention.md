@@ -21,8 +21,7 @@ A window's nominal length is not enough: a day may have 25 hours, and a day of 2
 A new view with a longer window finds the horizon inside its oldest window. The record of a step therefore names the time up to which it has covered windows, and one that ends later stays. `retention_start()` shows that time, since no checker could state the rule without it.
 A longer retention leaves that time where it is. To take it back would bring windows back with a part of their totals, which a sink would write over the final ones.
 
-One inexactness is left, in that oldest window alone. A pre-aggregated join drops a whole bin once it has passed the retention, so a new view over it may lack some rows that are past the retention and still in the table.
-Exact times would cure that, but the planner cannot know the horizon, so every join that gains a longer window would lose its pre-aggregation for good.
+That oldest window at first lacked some rows if it read a pre-aggregated join. [The join's bin is now refilled](refilling-the-horizons-bin.md).
 
 ## Which groups leave whole
 

@@ -62,6 +62,9 @@ final class Graph implements Normaliser.Operators {
   private Prefilters prefilters = Prefilters.NONE;
   private RowLifetimes lifetimes = RowLifetimes.NONE;
 
+  /** See {@link Planner#setHorizons}. They are not saved. */
+  private Map<RelationId, TableHorizon> horizons = Map.of();
+
   /** That of the view which is being added. */
   private int planVersion;
 
@@ -168,6 +171,14 @@ final class Graph implements Normaliser.Operators {
 
   void setLifetimes(RowLifetimes changed) {
     lifetimes = changed;
+  }
+
+  Map<RelationId, TableHorizon> horizons() {
+    return horizons;
+  }
+
+  void setHorizons(Map<RelationId, TableHorizon> present) {
+    horizons = present;
   }
 
   /** The number for a new operator. */

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
@@ -101,14 +102,14 @@ final class JoinInputs {
         && Lineage.hasKeyIn(step.inputs().get(one), sources, step.key(one));
   }
 
-  /** Whether a side lacks a column that is read, or has it in too little detail. */
-  boolean isTooNarrow(int side, RowLifetimes lifetimes) {
+  /** Whether a side lacks a column that is read, detail in one, or the rows at the horizon. */
+  boolean isTooNarrow(int side, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
     ExchangeInput.JoinSide current = current(node.operator(), side);
     return current.omitted().intersects(needed(side))
         || (!current.preaggregation().isNone()
             && !current
                 .preaggregation()
-                .equals(preaggregation(side, current.omitted(), lifetimes)));
+                .equals(preaggregation(side, current.omitted(), lifetimes, horizons)));
   }
 
   /**
@@ -140,7 +141,7 @@ final class JoinInputs {
   }
 
   /** The way for a side, with the columns that it has and those that are read. */
-  Way way(int side, boolean isByKey, RowLifetimes lifetimes) {
+  Way way(int side, boolean isByKey, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
     List<FilterProject> input = step.inputs().get(side);
     List<Integer> placedBy =
         isByKey ? step.key(side) : side == manySide() ? Lineage.rowKey(input, sources) : List.of();
@@ -156,7 +157,7 @@ final class JoinInputs {
         side,
         isByKey,
         omitted,
-        isByKey ? preaggregation(side, omitted, lifetimes) : Preaggregation.NONE,
+        isByKey ? preaggregation(side, omitted, lifetimes, horizons) : Preaggregation.NONE,
         isByKey || side == manySide()
             ? new Section.ByKey(ExchangeInput.JoinSide.placesOf(placedBy, omitted))
             : new Section.EveryShard());
@@ -188,7 +189,7 @@ final class JoinInputs {
    * The least detail in which a side that is placed by the join's key can carry its columns. Detail
    * that it has stays, so that its rows never go to and fro.
    */
-  private Preaggregation preaggregation(int side, BitSet omitted, RowLifetimes lifetimes) {
+  private Preaggregation preaggregation(int side, BitSet omitted, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
     Operator join = node.operator();
     List<FilterProject> input = step.inputs().get(side);
     List<Integer> carried =
@@ -225,7 +226,13 @@ final class JoinInputs {
         details.merge(column, wanted, ColumnDetail::and);
       }
     }
-    return Preaggregation.of(details);
+    Map<Integer, Long> cutoffs =
+        new HashMap<>(current == null ? Map.of() : current.preaggregation().cutoffs());
+    lifetimes
+        .cutoffToReach(node, nodes, horizons)
+        .filter(cutoff -> sideOf(step, cutoff.column()) == side)
+        .ifPresent(cutoff -> cutoffs.put(inSide(step, cutoff.column()), cutoff.time()));
+    return Preaggregation.of(details).withCutoffs(cutoffs);
   }
 
   /** Where a side's columns begin in the join's result. */

@@ -30,6 +30,7 @@ final class NodeCodec {
   private static final byte PARTIALS = 3;
   private static final byte JOIN_SIDE = 16;
   private static final byte PREAGGREGATED_JOIN_SIDE = 17;
+  private static final byte JOIN_SIDE_WITH_CUTOFFS = 18;
   private static final byte THRESHOLD_ROWS = 32;
   private static final int PLACED_FAMILY = -1;
 
@@ -146,7 +147,9 @@ final class NodeCodec {
     switch (exchangeInput) {
       case ExchangeInput.JoinSide side -> {
         boolean isPlain = side.preaggregation().isNone();
-        out.writeByte(isPlain ? JOIN_SIDE : PREAGGREGATED_JOIN_SIDE)
+        boolean hasCutoffs = !side.preaggregation().cutoffs().isEmpty();
+        out.writeByte(
+                isPlain ? JOIN_SIDE : hasCutoffs ? JOIN_SIDE_WITH_CUTOFFS : PREAGGREGATED_JOIN_SIDE)
             .writeInt(side.join())
             .writeInt(side.part())
             .writeInts(side.omitted().stream().boxed().toList());
@@ -170,7 +173,7 @@ final class NodeCodec {
     byte tag = in.readByte();
     ExchangeInput exchangeInput =
         switch (tag) {
-          case JOIN_SIDE, WHOLE_JOIN_SIDE, PREAGGREGATED_JOIN_SIDE -> {
+          case JOIN_SIDE, WHOLE_JOIN_SIDE, PREAGGREGATED_JOIN_SIDE, JOIN_SIDE_WITH_CUTOFFS -> {
             int join = in.readInt();
             int part = in.readInt();
             BitSet omitted = new BitSet();
@@ -184,7 +187,7 @@ final class NodeCodec {
                 join,
                 part,
                 omitted,
-                tag == PREAGGREGATED_JOIN_SIDE ? Preaggregation.read(in) : Preaggregation.NONE);
+                tag == JOIN_SIDE || tag == WHOLE_JOIN_SIDE ? Preaggregation.NONE : Preaggregation.read(in, tag == JOIN_SIDE_WITH_CUTOFFS));
           }
           case ROWS, THRESHOLD_ROWS ->
               new ExchangeInput.Rows(stage, lane, target, tag == THRESHOLD_ROWS);

@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -36,6 +37,12 @@ public interface Planner {
       Set<RelationId> restarted,
       Supplier<List<Relation.View>> views,
       Suspension suspension);
+
+  /**
+   * Takes the tables' horizons, before the other calls of each epoch that has any. A new reader of
+   * a {@linkplain Preaggregation pre-aggregated join} may need the rows that lie next to one.
+   */
+  void setHorizons(Map<RelationId, TableHorizon> horizons);
 
   /** From now on, new joins do not start with a copy of this table on every shard. */
   void markUncopyable(RelationId table);

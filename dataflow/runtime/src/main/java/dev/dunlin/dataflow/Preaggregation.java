@@ -1,13 +1,17 @@
 package dev.dunlin.dataflow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.function.FixedWindow;
 import dev.dunlin.expr.kernel.Windows;
+import dev.dunlin.expr.value.Timestamps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,10 +30,16 @@ import java.util.TreeMap;
  * sums. They depend on how rows were folded, so a reader that tells values apart must never see
  * them. See {@link JoinInputs#hasStandInsFor}.
  *
+ * <p>A rounded row expires with the start of its window, and so before the rows that it stands for.
+ * That is too early for a reader whose oldest window has begun before the horizon, and stays. The
+ * side is then sent again, and the window that holds the horizon is rounded only as far as that.
+ *
  * @param rounded by column of the side's input
  * @param summed columns of the side's input, in rising order
+ * @param cutoffs for some of the rounded columns, the time that stands for its own window
  */
-record Preaggregation(SortedMap<Integer, Windows> rounded, List<Integer> summed) {
+record Preaggregation(
+    SortedMap<Integer, Windows> rounded, List<Integer> summed, SortedMap<Integer, Long> cutoffs) {
   static final Preaggregation NONE = of(Map.of());
 
   /** A larger value stays in its place, so that billions of rows add up within a long. */
@@ -46,14 +56,26 @@ record Preaggregation(SortedMap<Integer, Windows> rounded, List<Integer> summed)
             case ColumnDetail.Exact _ -> {}
           }
         });
-    return new Preaggregation(rounded, summed);
+    return new Preaggregation(rounded, summed, new TreeMap<>());
   }
 
-  static Preaggregation read(WireReader in) {
+  /** The same, with those of these cutoffs that lie inside a window of their column. */
+  Preaggregation withCutoffs(Map<Integer, Long> wanted) {
+    SortedMap<Integer, Long> inside = new TreeMap<>();
+    wanted.forEach((column, time) -> {
+      if (rounded.containsKey(column) && windowStart(column, time) < time) {
+        inside.put(column, time);
+      }
+    });
+    return new Preaggregation(rounded, summed, inside);
+  }
+
+  static Preaggregation read(WireReader in, boolean hasCutoffs) {
     return new Preaggregation(
         new TreeMap<>(
             in.readMap(WireReader::readInt, from -> new Windows(from.readLong(), from.readLong()))),
-        in.readInts());
+        in.readInts(),
+        new TreeMap<>(hasCutoffs ? in.readMap(WireReader::readInt, WireReader::readLong) : Map.of()));
   }
 
   void write(WireWriter out) {
@@ -62,6 +84,9 @@ record Preaggregation(SortedMap<Integer, Windows> rounded, List<Integer> summed)
             (column, to) -> to.writeInt(column),
             (windows, to) -> to.writeLong(windows.stride()).writeLong(windows.origin()))
         .writeInts(summed);
+    if (!cutoffs.isEmpty()) {
+      out.writeMap(cutoffs, (column, to) -> to.writeInt(column), (time, to) -> to.writeLong(time));
+    }
   }
 
   boolean isNone() {
@@ -88,6 +113,11 @@ record Preaggregation(SortedMap<Integer, Windows> rounded, List<Integer> summed)
   /** Puts rows, which lack the {@code omitted} columns, into the form in which they fold. */
   Batch toFolded(Batch rows, BitSet omitted) {
     List<Column> columns = new ArrayList<>(rows.columns());
+    cutoffs.forEach((column, cutoff) -> {
+      int place = ExchangeInput.JoinSide.placesOf(List.of(column), omitted).getFirst();
+      columns.set(
+          place, replaced((LongColumn) rows.column(place), windowStart(column, cutoff), cutoff));
+    });
     long[] weights = rows.weights();
     for (int place : ExchangeInput.JoinSide.placesOf(summed, omitted)) {
       LongColumn column = (LongColumn) rows.column(place);
@@ -146,6 +176,21 @@ record Preaggregation(SortedMap<Integer, Windows> rounded, List<Integer> summed)
       }
     }
     return rows;
+  }
+
+  private long windowStart(int column, long time) {
+    Windows windows = requireNonNull(rounded.get(column));
+    return time - Timestamps.intoWindow(time, windows.stride(), windows.origin());
+  }
+
+  private static LongColumn replaced(LongColumn times, long old, long next) {
+    long[] values = times.values().clone();
+    for (int row = 0; row < values.length; row++) {
+      if (values[row] == old && times.mark(row) == Marks.VALUE) {
+        values[row] = next;
+      }
+    }
+    return new LongColumn(values, times.marks());
   }
 
   private static boolean isSmall(long number) {

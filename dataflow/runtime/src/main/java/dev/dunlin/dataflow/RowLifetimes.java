@@ -13,6 +13,7 @@ import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RetentionZone;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.Cutoff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -114,7 +115,7 @@ final class RowLifetimes {
       return lifetime;
     }
     return JoinInputs.carries(operator, lifetime.column())
-        ? lifetime.roundedTo(JoinInputs.roundings(operator, lifetime.column()))
+        ? lifetime.roundedTo(JoinInputs.roundings(operator, lifetime.column()), operator.planVersion())
         : null;
   }
 
@@ -142,6 +143,35 @@ final class RowLifetimes {
     return own == null
         || needsRetractions(edge, nodes)
         || !GroupWindow.isShort(own.time(), requireNonNull(shortestMicros.get(own.table())));
+  }
+
+  /**
+   * A join's cutoff, if some reader needs all rows down to it. That is so only between the
+   * definition of a view whose window is longer than the table was kept for, and the horizon's next
+   * step, which waits for that window to end.
+   */
+  Optional<Cutoff> cutoffToReach(
+      Node join, IntTrie<Node> nodes, Map<RelationId, TableHorizon> horizons) {
+    Lifetime lifetime = timesOf(join.operator(), nodes).lifetime();
+    TableHorizon horizon = lifetime == null ? null : horizons.get(lifetime.table());
+    return lifetime != null && horizon != null && feedsWindowAt(horizon, join, nodes)
+        ? Optional.of(new Cutoff(lifetime.column(), horizon.floorOf(lifetime.time())))
+            .filter(cutoff -> !cutoff.isNone())
+        : Optional.empty();
+  }
+
+  /** Joins and prefilters have no windows of their own, and keep rows only for their readers. */
+  private boolean feedsWindowAt(TableHorizon horizon, Node source, IntTrie<Node> nodes) {
+    return source.allFeeds().stream()
+        .map(edge -> nodes.get(edge.target()))
+        .anyMatch(reader -> {
+          Operator operator = reader.operator();
+          if (operator.step() instanceof Step.Join || operator.isThreshold()) {
+            return feedsWindowAt(horizon, reader, nodes);
+          }
+          Lifetime own = of(operator, nodes);
+          return own != null && horizon.keepsOldestOf(own.time());
+        });
   }
 
   /** Frees what it knows of an operator that has left the plan. */

@@ -101,6 +101,11 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void setHorizons(Map<RelationId, TableHorizon> horizons) {
+    graph.setHorizons(horizons);
+  }
+
+  @Override
   public void markUncopyable(RelationId table) {
     graph.markUncopyable(table);
     plan = null;

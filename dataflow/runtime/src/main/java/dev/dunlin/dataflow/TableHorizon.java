@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.expr.function.EventTime;
 import dev.dunlin.plan.GroupWindow;
 import java.util.OptionalLong;
@@ -37,6 +39,24 @@ public record TableHorizon(
         whole == Long.MIN_VALUE
             ? whole
             : Math.min(whole, time.lowestFrom(startMicros).orElse(Long.MAX_VALUE)));
+  }
+
+  /** Whether the window that holds the horizon stays, as in a view that is newer than that. */
+  boolean keepsOldestOf(EventTime window) {
+    return window.spanMicros() > 0 && floorOf(window) < firstAfterRowsBefore(micros, window);
+  }
+
+  public static TableHorizon read(WireReader in) {
+    return new TableHorizon(
+        in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+  }
+
+  public void write(WireWriter out) {
+    out.writeLong(micros)
+        .writeLong(cutoffMicros)
+        .writeLong(retentionMicros)
+        .writeLong(startMicros)
+        .writeLong(leftMicros);
   }
 
   private static long firstAfterRowsBefore(long bound, EventTime time) {

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs views on a fake cluster. Whenever a stage finishes an epoch, it compares the watched changes
@@ -65,6 +66,8 @@ final class CheckedRun implements FakeCluster.Observer {
   private long retentionMicros;
   private TableHorizon horizon =
       new TableHorizon(Long.MIN_VALUE, Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+  private Map<RelationId, TableHorizon> horizons = Map.of();
+  private boolean lagsByWindows;
   private boolean slow;
   private boolean followsAll;
   private boolean finishing;
@@ -209,9 +212,27 @@ final class CheckedRun implements FakeCluster.Observer {
     return lost;
   }
 
+  /** From now on the horizon lags only by the longest short window that a view has at its step. */
+  void lagByWindows() {
+    lagsByWindows = true;
+  }
+
+  private long lagMicros() {
+    return lagsByWindows
+        ? views.keySet().stream()
+            .flatMap(view -> Stream.ofNullable(windows.get(view)))
+            .mapToLong(Window::micros)
+            .filter(micros -> 4 * micros <= retentionMicros)
+            .max()
+            .orElse(0)
+        : retentionMicros / 4;
+  }
+
   /** Moves a table's horizon in the next epoch, past these rows. */
   void expire(RelationId table, long to, Batch rows) {
-    horizon = new TableHorizon(to, to, retentionMicros, to + retentionMicros / 4, Long.MIN_VALUE);
+    long start = Math.max(horizon.startMicros(), to + lagMicros());
+    horizon = new TableHorizon(to, to, retentionMicros, start, Long.MIN_VALUE);
+    horizons = Map.of(table, horizon);
     cluster.expire(table, horizon, rows);
     contents.computeIfPresent(
         table,
@@ -397,7 +418,7 @@ final class CheckedRun implements FakeCluster.Observer {
             .map(rows ->
                 rows.where(row ->
                     !(rows.column(window.column()).cell(row) instanceof Long start
-                        && start < horizon.micros())))
+                        && start < horizon.micros() && start + window.micros() <= horizon.startMicros())))
             .toList();
   }
 
@@ -420,6 +441,8 @@ final class CheckedRun implements FakeCluster.Observer {
   }
 
   private void tell(Consumer<Planner> call) {
+    planner.setHorizons(horizons);
+    reread.setHorizons(horizons);
     call.accept(planner);
     call.accept(reread);
   }

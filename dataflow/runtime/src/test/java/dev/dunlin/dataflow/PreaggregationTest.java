@@ -189,6 +189,71 @@ class PreaggregationTest {
     assertThat(rowsCompared).isGreaterThan(100L * SEEDS);
   }
 
+  /**
+   * The horizon lags by the views' longest window, so a longer one begins before it and stays. As
+   * in the engine, it takes no step in an epoch that changes the views.
+   */
+  @Test
+  void theOldestWindowOfANewViewHasAllRowsOfTheTable() {
+    long rowsCompared = 0;
+    for (int seed = 0; seed < 2 * SEEDS; seed++) {
+      Mall mall = new Mall(seed, 1 + seed % 3);
+      mall.run.lagByWindows();
+      if (mall.random.nextBoolean()) {
+        mall.run.buildSlowly(mall.sales);
+      }
+      mall.retain(120);
+      String from = JOINS.get(seed % JOINS.size());
+      mall.addWindowed(from, mall.pick(List.of(4, 6, 12)));
+      for (int epoch = 0; epoch < 40; epoch++) {
+        List<Relation.View> views = mall.run.views();
+        switch (mall.random.nextInt(8)) {
+          case 0, 1 -> mall.addWindowed(from, mall.pick(List.of(2, 4, 6, 12, 12, 24, 24, 30)));
+          case 2, 3 -> {
+            if (views.size() > 1) {
+              mall.run.remove(mall.pick(views).id());
+            }
+          }
+          case 4 -> mall.expire(1 + mall.random.nextLong(7 * MINUTE));
+          default -> {}
+        }
+        mall.revise();
+        mall.run.epoch();
+      }
+      for (int turn = 0; turn < 6; turn++) {
+        mall.run.finish();
+      }
+      rowsCompared += mall.run.finish();
+      assertThat(mall.run.views()).as("seed " + seed).allMatch(view -> mall.run.isBuilt(view.id()));
+    }
+    assertThat(rowsCompared).isGreaterThan(100L * SEEDS);
+  }
+
+  @Test
+  void aLongerWindowSendsTheSalesAgainOnceAndSharesTheJoin() {
+    Mall mall = new Mall(1, 2);
+    mall.run.lagByWindows();
+    mall.run.buildSlowly(mall.sales);
+    mall.retain(120);
+    mall.addWindowed(JOINS.getFirst(), 5);
+    mall.revise();
+    mall.run.finish();
+    mall.expire(MINUTE);
+    mall.run.finish();
+    int join = mall.run.operators(Step.Join.class).getFirst();
+
+    List<Integer> inputCounts = new ArrayList<>();
+    for (int minutes : List.of(5, 30, 30, 15)) {
+      mall.addWindowed(JOINS.getFirst(), minutes);
+      mall.run.finish();
+      inputCounts.add(mall.run.plan().nodes().get(join).operator().exchangeInputs().size());
+    }
+
+    assertThat(inputCounts).containsExactly(2, 3, 3, 3);
+    assertThat(mall.run.operators(Step.Join.class)).containsExactly(join);
+    assertThat(mall.isPreaggregated()).isTrue();
+  }
+
   /** The views stay as they are for long, so their aggregates write behind. */
   @Test
   void followedSumsStayRightThroughEvictionsReadsAndExpiry() {

@@ -6,6 +6,8 @@ import dev.dunlin.core.Field;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.sim.model.Row;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,7 +26,7 @@ class ShortWindowsTest {
   private static final String DAILY = "SELECT @day, count(*) FROM pay GROUP BY 1";
 
   private final Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
-  private final Database database = console.cluster.processes().getFirst().database();
+  private Database database = console.cluster.processes().getFirst().database();
   private final Instant now = console.cluster.calendar();
   private long sequence;
 
@@ -102,6 +104,51 @@ class ShortWindowsTest {
     define("ALTER TABLE pay SET (retention = '28 days')");
     console.scheduler.runFor(15 * SECOND);
     assertThat(rows("TABLE v")).isSubsetOf(first).hasSizeLessThan(first.size());
+  }
+
+  /** The horizon falls into a shift, and into a day that is still within the retention. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT @day + INTERVAL '1 day', since, count(*) FROM pay JOIN fees USING (shop) GROUP BY 1, 2",
+        "SELECT @day + INTERVAL '1 day', g.since, count(*) FROM pay JOIN fees f USING (shop) JOIN fees g ON g.shop = extract(year FROM f.since)::int - 2000 GROUP BY 1, 2"
+      })
+  void theOldestWindowOfANewViewOverAJoinHasAllRowsOfTheTable(String query) {
+    pay(720, 800);
+    define("CREATE MATERIALIZED VIEW shifts AS " + inWindowsOf("8 hours", query));
+    retain();
+    assertThat(rows("TABLE pay")).hasSize(728);
+
+    define("CREATE MATERIALIZED VIEW v AS " + query);
+    assertThat(String.join("\n", database.explain(database.catalog().find("v").orElseThrow().id())))
+        .contains("pre-aggregated, shared by");
+    String unfinished = "SELECT * FROM (%s) q (ends) WHERE ends > retention_start('pay')".formatted(query);
+    assertEqual("TABLE v", unfinished);
+
+    define("CREATE MATERIALIZED VIEW finer AS " + inWindowsOf("4 hours", query));
+    console.write(database, ++sequence, "DELETE FROM pay WHERE id = 726");
+    // A start from a checkpoint plans the views again, under the horizon that each has met.
+    console.scheduler.runFor(70 * SECOND);
+    restart();
+    console.write(database, ++sequence, "UPDATE fees SET since = '2000-06-01' WHERE shop = 1");
+    assertEqual("TABLE v", unfinished);
+
+    define("ALTER TABLE pay SET (retention = '26 days')");
+    console.scheduler.runFor(15 * SECOND);
+    restart();
+    assertThat(rows("TABLE v")).isNotEmpty().isSubsetOf(rows(query));
+  }
+
+  private String inWindowsOf(String length, String query) {
+    return withDays(query).replace("1 day", length);
+  }
+
+  private void restart() {
+    List<Machine> machines = console.cluster.machines();
+    machines.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.POWER_OFF));
+    machines.forEach(console.cluster::start);
+    console.scheduler.runFor(10 * SECOND);
+    database = console.cluster.processes().getFirst().database();
   }
 
   @ParameterizedTest

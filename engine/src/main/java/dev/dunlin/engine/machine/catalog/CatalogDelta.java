@@ -50,7 +50,10 @@ final class CatalogDelta {
     RECAP(3),
 
     /** The same in the zlib format, from format 7 on. Every replica of every shard has a copy. */
-    DEFLATED_SNAPSHOT(4);
+    DEFLATED_SNAPSHOT(4),
+
+    /** The {@link PlannedHorizons} of the epochs that have lasting notices. */
+    HORIZONS(5);
 
     final long code;
 

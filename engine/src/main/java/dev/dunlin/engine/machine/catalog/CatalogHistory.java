@@ -187,6 +187,10 @@ public final class CatalogHistory {
 
   /** Every shard has closed the current epoch, with these notices. */
   public void close(List<Bytes> notices) {
+    close(notices, PlannedHorizons.under(epochCatalog()));
+  }
+
+  private void close(List<Bytes> notices, PlannedHorizons horizons) {
     long epoch = current++;
     if (notices.isEmpty()) {
       return;
@@ -216,8 +220,11 @@ public final class CatalogHistory {
             throw new IllegalStateException("a write came as a notice");
       }
     }
+    if (!lasting.isEmpty()) {
+      lastingBytes += horizons.encode().stream().mapToLong(each -> each.array().length).sum();
+    }
     Set<Long> made =
-        changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, lasting, current);
+        changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, lasting, horizons, current);
     noticesByEpoch.put(epoch, decisions.settled(made));
     if (!changes.isEmpty()) {
       if (epochCatalog().recapped() == current) {
@@ -242,12 +249,14 @@ public final class CatalogHistory {
     }
     noticesByEpoch
         .subMap(Math.max(after, epochCatalog.recapped()), through)
-        .forEach((epoch, notices) ->
-            lasting.addAll(
-                1,
-                CatalogDelta.Part.LASTING,
-                epoch,
-                notices.stream().filter(CatalogHistory::isLasting).toList()));
+        .forEach((epoch, notices) -> {
+          List<Bytes> kept = notices.stream().filter(CatalogHistory::isLasting).toList();
+          if (!kept.isEmpty()) {
+            PlannedHorizons horizons = PlannedHorizons.under(rulesAt(epoch).orElseThrow());
+            lasting.addAll(1, CatalogDelta.Part.LASTING, epoch, kept);
+            lasting.addAll(1, CatalogDelta.Part.HORIZONS, epoch, horizons.encode());
+          }
+        });
     CatalogDelta catalogDelta = new CatalogDelta();
     catalogDelta.addAll(-1, CatalogDelta.Part.LATEST, after, noticesOf(after));
     catalogDelta.addAll(1, CatalogDelta.Part.LATEST, through, noticesOf(through));
@@ -315,11 +324,12 @@ public final class CatalogHistory {
             countFrom(catalogSnapshot);
             noteRules();
           });
+      Map<Long, List<Bytes>> horizons = CatalogDelta.read(sum, CatalogDelta.Part.HORIZONS);
       CatalogDelta.read(sum, CatalogDelta.Part.LASTING)
           .tailMap(current)
           .forEach((epoch, notices) -> {
             skipTo(epoch);
-            close(notices);
+            close(notices, PlannedHorizons.decode(horizons.getOrDefault(epoch, List.of())));
           });
       skipTo(cut);
       List<CatalogStateMachine.Dated> standing = new ArrayList<>();

@@ -134,6 +134,11 @@ public final class CatalogStateMachine {
     return epochCatalog;
   }
 
+  /** To be called before the notices of an epoch are applied. */
+  void planUnder(PlannedHorizons planned) {
+    planner.setHorizons(planned.byTable());
+  }
+
   /**
    * Applies the notices that govern from {@code version}. Gives the tickets of those that have
    * changed tables, on which commits may depend.
@@ -180,7 +185,7 @@ public final class CatalogStateMachine {
   /**
    * Whether checkpoints keep a notice until the next catalog snapshot. The others are
    * <em>passing</em>: only their {@link #standing} is kept, so what a lasting notice does must not
-   * depend on them.
+   * depend on them, except by the {@link PlannedHorizons}.
    */
   static boolean isLasting(Command.ControlRecord controlRecord) {
     return !(controlRecord instanceof Command.Watch

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class GuardedStateMachine {
   private record Snapshot(Bytes deflated, long recapped) {}
 
-  private record Applied(long version, List<Bytes> lasting) {}
+  private record Applied(long version, List<Bytes> lasting, PlannedHorizons horizons) {}
 
   private final CatalogStateMachine.Listener listener;
   private final UnaryOperator<Planner> planners;
@@ -82,32 +82,34 @@ final class GuardedStateMachine {
    *
    * @param lasting the lasting ones among the records, as they were logged
    */
-  Set<Long> apply(List<Command.ControlRecord> records, List<Bytes> lasting, long version) {
+  Set<Long> apply(List<Command.ControlRecord> records, List<Bytes> lasting, PlannedHorizons horizons, long version) {
     List<CatalogStateMachine.Dated> standing = standing();
     Set<Long> made;
     try {
+      machine.planUnder(horizons);
       made = machine.apply(records, version);
       if (!lasting.isEmpty()) {
-        sinceSnapshot.add(new Applied(version, lasting));
+        sinceSnapshot.add(new Applied(version, lasting, horizons));
       }
     } catch (RuntimeException failure) {
       listener.failed(failure);
-      made = applyWithFallbacks(records, standing, version);
+      made = applyWithFallbacks(records, standing, horizons, version);
     }
     events.passTo(listener);
     return made;
   }
 
   private Set<Long> applyWithFallbacks(
-      List<Command.ControlRecord> records, List<CatalogStateMachine.Dated> standing, long version) {
+      List<Command.ControlRecord> records, List<CatalogStateMachine.Dated> standing, PlannedHorizons horizons, long version) {
     machine = rebuilt();
     var _ = keep(catalogSnapshot());
     Map<Boolean, List<Command.ControlRecord>> byLasting =
         records.stream().collect(Collectors.partitioningBy(CatalogStateMachine::isLasting));
-    List<Command.ControlRecord> sound = withFallbacks(requireNonNull(byLasting.get(true)), version);
+    List<Command.ControlRecord> sound = withFallbacks(requireNonNull(byLasting.get(true)), horizons, version);
 
     machine.restore(standing, version - 1);
     events.discard();
+    machine.planUnder(horizons);
     Set<Long> made =
         machine.apply(Lists.concat(sound, requireNonNull(byLasting.get(false))), version);
     var _ = keep(catalogSnapshot());
@@ -115,13 +117,13 @@ final class GuardedStateMachine {
   }
 
   private List<Command.ControlRecord> withFallbacks(
-      List<Command.ControlRecord> logged, long version) {
+      List<Command.ControlRecord> logged, PlannedHorizons horizons, long version) {
     Fallbacks fallbacks = new Fallbacks(epochCatalog(), listener);
     List<Command.ControlRecord> records = new ArrayList<>(logged);
     int soundCount = 0;
-    for (RuntimeException failure = failureOf(records, version);
+    for (RuntimeException failure = failureOf(records, horizons, version);
         failure != null;
-        failure = failureOf(records, version)) {
+        failure = failureOf(records, horizons, version)) {
       int failingCount = records.size();
       if (failingCount == soundCount) {
         // No record is to blame.
@@ -129,7 +131,7 @@ final class GuardedStateMachine {
       }
       while (failingCount > soundCount + 1) {
         int count = (soundCount + failingCount) / 2;
-        RuntimeException earlier = failureOf(records.subList(0, count), version);
+        RuntimeException earlier = failureOf(records.subList(0, count), horizons, version);
         if (earlier == null) {
           soundCount = count;
         } else {
@@ -143,8 +145,9 @@ final class GuardedStateMachine {
   }
 
   /** Tries some records on a state machine of their own. */
-  private @Nullable RuntimeException failureOf(List<Command.ControlRecord> records, long version) {
+  private @Nullable RuntimeException failureOf(List<Command.ControlRecord> records, PlannedHorizons horizons, long version) {
     CatalogStateMachine trial = rebuilt();
+    trial.planUnder(horizons);
     try {
       var _ = trial.apply(records, version);
       return null;
@@ -160,6 +163,7 @@ final class GuardedStateMachine {
       fresh.resume(CatalogDelta.inflate(snapshot.deflated()), snapshot.recapped());
     }
     for (Applied applied : sinceSnapshot) {
+      fresh.planUnder(applied.horizons());
       var _ =
           fresh.apply(
               applied.lasting().stream()

@@ -20,6 +20,8 @@ public enum ExpiringView {
   ALERTS("SELECT k, at FROM events WHERE amount > 3 AND {at|0}"),
   JOINED_WINDOWS(
       "SELECT region, %1$s, sum(amount) FROM events JOIN shops USING (shop) WHERE {%1$s|1} GROUP BY 1, 2"),
+  JOINED_QUARTERS(
+      "SELECT region, %2$s, count(*) FROM events JOIN shops USING (shop) WHERE {%2$s|0.25} GROUP BY 1, 2"),
   JOINED_ALERTS("SELECT k, region FROM events JOIN shops USING (shop) WHERE amount > 2"),
   JOINED_TOTALS("SELECT region, count(*) FROM shops JOIN events USING (shop) GROUP BY 1"),
   UNMATCHED(
