@@ -6,7 +6,7 @@
 
 **Cause.** The logged time of versions never went back.
 
-**Fix.** While most clocks say that the time is over a day ahead, `FutureViews` suspends the views that read it. The clocks may be the wrong side, so the time stays, and the views are rebuilt once the two agree.
+**Fix.** While most clocks say that the time is over a minute ahead, `FutureViews` suspends the views that read it. The clocks may be the wrong side, so the time stays, and the views are rebuilt once the two agree.
 A statement that builds such a view meanwhile starts the time anew, after all running ones have been suspended. So the time never falls by itself, or within a query version or a subscription. A query sees an earlier `version_time()` after that statement.
 
 | option | result |
@@ -15,9 +15,12 @@ A statement that builds such a view meanwhile starts the time anew, after all ru
 | Start anew and rebuild with no statement | Argued. Most nodes starting in 1970 would take the time there |
 | Keep the time from leaping | Argued. A start with fast clocks looks like one after a long stop |
 
-**What is left.** A time that is ahead by up to a day stands still until the true time has caught up, as the manual has always said and that test requires: the known issue `fast_clocks_blind_views`.
-The new start breaks the promise that the time never falls: `definition_sets_the_time_back`. No fix can keep both that promise and a lag of seconds once a future time has been shown.
+**A second fix.** The bound was at first a day, so clocks that had been 12 hours fast still blinded the views for 12 hours. It is now a minute, from level 9 on. From 10 s on, [fresh reads are held back](../views-wait-for-a-confirmed-time.md), which needs no rebuild.
+The lead must show in four epochs in a row, since after a pause one epoch's clocks may be old.
 
-**Test.** `WrongClocksTest.viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot`. The tester's script passed too.
+**What is left.** The new start makes `version_time()` fall. No fix can keep both a rising time and a lag of seconds once a future time has been shown.
 
-**Cost.** A new kind of record. If most clocks are over a day slow, such views give `55000` and their subscribers need a new snapshot, where they used to stand still.
+**Test.** `WrongClocksTest.viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot` and `viewsWhoseTimeIsALittleAheadGiveNoFreshRowsUntilTheClocksHaveCaughtUp`.
+`TimedViewsTest.theTimeIgnoresOneWrongClockAndNeverFalls` had required the empty view, and now requires `55000`.
+
+**Cost.** A new kind of record. If most clocks are over a minute slow, such views give `55000` and their subscribers need a new snapshot, where they used to stand still.

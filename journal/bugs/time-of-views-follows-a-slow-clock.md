@@ -9,9 +9,9 @@
 **Fix.** Any node that can count on logs the time, once that lags by over 2 s. A node that has seen no agreement goes by the logged time: a bound before it comes from a slow clock, so it counts on from the other bound.
 It does so only within a day of the logged time, which bounds the harm of a second, fast clock.
 
-**What is left.** If the slow clock is past the logged time too, or there is none, nothing contradicts it, and the earlier bound still holds. `views_follow_a_slow_clock` shows that.
+**A second fix.** If the slow clock was past the logged time too, or there was none, nothing contradicted it, and the earlier bound still held. Now no node logs such a time, and [the views count as stale](../views-wait-for-a-confirmed-time.md).
 A majority of just the nodes that are up would do for one wrong clock. But two fast ones of five could then move a time that never falls.
 
-**Test.** `WrongClocksTest.oneNodeThatHasSeenTheClocksAgreeKeepsTheTimeOfViews` and `theLoggedTimeOfViewsExposesASlowClockAfterAllNodesHaveRestarted`.
+**Test.** `WrongClocksTest.oneNodeThatHasSeenTheClocksAgreeKeepsTheTimeOfViews`, `theLoggedTimeOfViewsExposesASlowClockAfterAllNodesHaveRestarted` and `viewsAreNotFreshWhileNoNodeCanTellWhichClockIsWrong`.
 
-**Cost.** In that state the time moves every 3 s.
+**Cost.** While only other nodes can count on, the time moves every 3 s. While none can, fresh reads of those views fail, also if the wrong clock is fast.

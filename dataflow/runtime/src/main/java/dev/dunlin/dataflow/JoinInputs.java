@@ -141,7 +141,8 @@ final class JoinInputs {
   }
 
   /** The way for a side, with the columns that it has and those that are read. */
-  Way way(int side, boolean isByKey, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
+  Way way(
+      int side, boolean isByKey, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
     List<FilterProject> input = step.inputs().get(side);
     List<Integer> placedBy =
         isByKey ? step.key(side) : side == manySide() ? Lineage.rowKey(input, sources) : List.of();
@@ -189,7 +190,8 @@ final class JoinInputs {
    * The least detail in which a side that is placed by the join's key can carry its columns. Detail
    * that it has stays, so that its rows never go to and fro.
    */
-  private Preaggregation preaggregation(int side, BitSet omitted, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
+  private Preaggregation preaggregation(
+      int side, BitSet omitted, RowLifetimes lifetimes, Map<RelationId, TableHorizon> horizons) {
     Operator join = node.operator();
     List<FilterProject> input = step.inputs().get(side);
     List<Integer> carried =

@@ -50,7 +50,8 @@ final class JoinMoves {
       } else if (node != null
           && (graph.cursors().isUnplanned(number) || node.operator().canMove(graph.nodes()))) {
         for (int side = 0; side < JoinLayout.SIDES; side++) {
-          if (new JoinInputs(node, graph.nodes()).isTooNarrow(side, graph.lifetimes(), graph.horizons())) {
+          if (new JoinInputs(node, graph.nodes())
+              .isTooNarrow(side, graph.lifetimes(), graph.horizons())) {
             reroute(number, side, JoinInputs.current(node.operator(), side).isByKey());
           }
         }
@@ -78,10 +79,14 @@ final class JoinMoves {
             && step.inputs().get(many).stream()
                 .anyMatch(
                     input -> graph.cursors().isLarge(graph.nodes().get(input.source()).operator()))
-            && inputs.way(many, true, graph.lifetimes(), graph.horizons()).preaggregation().isNone();
+            && inputs
+                .way(many, true, graph.lifetimes(), graph.horizons())
+                .preaggregation()
+                .isNone();
     for (int side = 0; side < JoinLayout.SIDES; side++) {
       ExchangeInput.JoinSide input =
-          placer.exchangeInputFor(join, inputs.way(side, !copies, graph.lifetimes(), graph.horizons()));
+          placer.exchangeInputFor(
+              join, inputs.way(side, !copies, graph.lifetimes(), graph.horizons()));
       List<Edge> edges = placer.edges(JoinInputs.filterProjects(step, input), join.number(), input);
       join =
           join.withExchangeInputs(Step.concat(join.exchangeInputs(), List.of(input)))
@@ -95,7 +100,8 @@ final class JoinMoves {
    */
   private void replan(Node node) {
     JoinInputs inputs = new JoinInputs(node, graph.nodes());
-    if (inputs.isTooNarrow(0, graph.lifetimes(), graph.horizons()) || inputs.isTooNarrow(1, graph.lifetimes(), graph.horizons())) {
+    if (inputs.isTooNarrow(0, graph.lifetimes(), graph.horizons())
+        || inputs.isTooNarrow(1, graph.lifetimes(), graph.horizons())) {
       Operator old = node.operator();
       Operator join =
           withInputs(

@@ -187,7 +187,9 @@ final class NodeCodec {
                 join,
                 part,
                 omitted,
-                tag == JOIN_SIDE || tag == WHOLE_JOIN_SIDE ? Preaggregation.NONE : Preaggregation.read(in, tag == JOIN_SIDE_WITH_CUTOFFS));
+                tag == JOIN_SIDE || tag == WHOLE_JOIN_SIDE
+                    ? Preaggregation.NONE
+                    : Preaggregation.read(in, tag == JOIN_SIDE_WITH_CUTOFFS));
           }
           case ROWS, THRESHOLD_ROWS ->
               new ExchangeInput.Rows(stage, lane, target, tag == THRESHOLD_ROWS);

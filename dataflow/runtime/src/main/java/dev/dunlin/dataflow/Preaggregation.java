@@ -75,7 +75,8 @@ record Preaggregation(
         new TreeMap<>(
             in.readMap(WireReader::readInt, from -> new Windows(from.readLong(), from.readLong()))),
         in.readInts(),
-        new TreeMap<>(hasCutoffs ? in.readMap(WireReader::readInt, WireReader::readLong) : Map.of()));
+        new TreeMap<>(
+            hasCutoffs ? in.readMap(WireReader::readInt, WireReader::readLong) : Map.of()));
   }
 
   void write(WireWriter out) {

@@ -115,7 +115,8 @@ final class RowLifetimes {
       return lifetime;
     }
     return JoinInputs.carries(operator, lifetime.column())
-        ? lifetime.roundedTo(JoinInputs.roundings(operator, lifetime.column()), operator.planVersion())
+        ? lifetime.roundedTo(
+            JoinInputs.roundings(operator, lifetime.column()), operator.planVersion())
         : null;
   }
 

@@ -37,18 +37,22 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
       "it had to be built again, and that has failed so far";
 
   public static final String NO_DISK = "a disk had no room for what a large write changed in it";
-  public static final String FUTURE_TIME =
-      "the time that it has for now() is over a day ahead of most nodes' clocks";
+  public static final String TIME_AHEAD =
+      "the time that it has for now() is ahead of most nodes' clocks";
   public static final String REPLACED = "a later query version has taken over";
 
   /** What format 5 has for {@link #FLOOD}. */
   public static final String LARGE_CORRECTION =
       "a correction changed more of its rows at once than fit in memory";
 
+  /** What format 8 has for {@link #TIME_AHEAD}. */
+  public static final String FUTURE_TIME =
+      "the time that it has for now() is over a day ahead of most nodes' clocks";
+
   private static final List<String> PASSING =
       List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE, RETENTION);
   private static final List<String> DEFERRED =
-      List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME);
+      List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME, TIME_AHEAD);
 
   private static final String REBUILD =
       "It is built again by itself. Once dunlin.queries shows it as live, read it or subscribe anew.";
@@ -102,7 +106,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
 
   /** Whether its rebuild waits until the time of views and the clocks agree again. */
   public boolean isForTime() {
-    return reason.equals(FUTURE_TIME);
+    return reason.equals(TIME_AHEAD) || reason.equals(FUTURE_TIME);
   }
 
   public boolean isForCorrection() {

@@ -418,7 +418,8 @@ final class CheckedRun implements FakeCluster.Observer {
             .map(rows ->
                 rows.where(row ->
                     !(rows.column(window.column()).cell(row) instanceof Long start
-                        && start < horizon.micros() && start + window.micros() <= horizon.startMicros())))
+                        && start < horizon.micros()
+                        && start + window.micros() <= horizon.startMicros())))
             .toList();
   }
 

@@ -118,7 +118,10 @@ public final class BackfillCoordinator {
       backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
       oldViews.resumeReplaces(localShards.catalogHistory().epochCatalog());
       advanceReplaces();
-      futureViews.advance(localShards.catalogHistory().epochCatalog(), time);
+      futureViews.advance(
+          localShards.catalogHistory().epochCatalog(),
+          time,
+          localShards.catalogHistory().current());
       if (answered.isEmpty()) {
         rebuilds.advance(
             localShards.catalogHistory().epochCatalog(),

@@ -100,7 +100,7 @@ final class Rebuilds {
     }
     if (finished >= lastSuspension) {
       epochCatalog.building().forEach(change -> unblock(change, epochCatalog));
-      rebuild(epochCatalog, hasDiskRoom, epochCatalog.clock().isFarAheadOf(time.earliestMicros()));
+      rebuild(epochCatalog, hasDiskRoom, epochCatalog.clock().micros() > time.earliestMicros());
     }
   }
 

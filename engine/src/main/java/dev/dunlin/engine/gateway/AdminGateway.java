@@ -23,6 +23,7 @@ import dev.dunlin.engine.lookup.AccessPath;
 import dev.dunlin.engine.lookup.LiveIndexes;
 import dev.dunlin.engine.machine.catalog.Authorship;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.VersionClock;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Question;
 import dev.dunlin.membership.MembershipThread;
@@ -92,6 +93,10 @@ final class AdminGateway implements DatabaseAdmin {
     return request(result -> {
       Authorship.check(definition, author, state.epochCatalog().catalog());
       Definitions.vet(definition, author, state.epochCatalog());
+      if (definition.viewsToBuild().stream().anyMatch(VersionClock::isReadBy)) {
+        // Its first version needs the time. An error says more than a wait for that would.
+        var _ = context.clock.nowMicros();
+      }
       long ticket = tickets.getAsLong();
       Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
       state.startIn(sentIn, result, () -> definitions.start(ticket, definition, command, result));

@@ -227,11 +227,18 @@ final class Feeds {
   }
 
   private boolean closes(RelationId relation, Feed feed) {
+    Cluster cluster = gatewayContext.cluster();
+    boolean lacksTime =
+        cluster != null
+            && !feed.hasEnded()
+            && gatewayContext.viewTime.staysStale(relation, cluster.epochCatalog());
     for (Subscriber subscriber : feed.subscribers) {
       if (feed.hasEnded() && !subscriber.isFetching() && !subscriber.fetchesRest()) {
         subscriber.subscriberBuffer.end(feed.whyEnded());
       } else if (gatewayContext.outageOutlasts(feed.openedAtMillis)) {
         subscriber.subscriberBuffer.end(GatewayContext.unavailable());
+      } else if (lacksTime) {
+        subscriber.subscriberBuffer.end(ViewTimeCheck.error());
       }
       if (subscriber.subscriberBuffer.isEnded()) {
         subscriber.detach();

@@ -178,6 +178,7 @@ public final class Gateway extends CompositeDatabase {
       state.finish(cluster.finished());
       context.clockMicros = cluster.time().earliestMicros();
       context.clock.follow(cluster);
+      context.viewTime.follow(cluster, context.nowMillis());
       context.horizons = cluster.epochCatalog().horizons();
       if (context.cluster() == null) {
         context.setCluster(cluster);

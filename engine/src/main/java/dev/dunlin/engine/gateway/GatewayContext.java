@@ -57,6 +57,7 @@ final class GatewayContext {
   volatile long clockMicros;
 
   final GatewayClock clock;
+  final ViewTimeCheck viewTime = new ViewTimeCheck();
 
   volatile Horizons horizons = Horizons.NONE;
 

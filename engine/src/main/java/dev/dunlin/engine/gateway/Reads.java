@@ -324,7 +324,22 @@ final class Reads {
         || (stale ? goesOnWaiting(read, cluster) : isInDoubt)) {
       return false;
     }
-    return tryAskAt(read, version, stale, cluster.epochCatalog());
+    boolean lacksTime = lacksTime(read, cluster.epochCatalog());
+    if (lacksTime && gatewayContext.nowMillis() - read.wantedAtMillis < FRESH_WAIT_MILLIS) {
+      return false;
+    } else if (lacksTime && !read.query.usesVersion()) {
+      throw ViewTimeCheck.error();
+    }
+    return tryAskAt(read, version, stale || lacksTime, cluster.epochCatalog());
+  }
+
+  /**
+   * Whether a read wants fresh rows of a view whose time stands still, and not of a suspended one.
+   */
+  private boolean lacksTime(Read read, EpochCatalog rules) {
+    return !read.latest
+        && gatewayContext.viewTime.isStale(Rels.relations(read.query.rows()), rules.catalog())
+        && !ViewStates.readsSuspended(read.query, rules);
   }
 
   private boolean tryChooseIndexes(Read read, EpochCatalog rules) {

@@ -7,13 +7,18 @@ import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.engine.machine.catalog.ViewChange;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** What clients are shown of views that are building or suspended. */
 final class ViewStates {
@@ -99,6 +104,20 @@ final class ViewStates {
         .plan()
         .suspension(view)
         .filter(_ -> epochCatalog.catalog().find(view).isPresent());
+  }
+
+  /** The views among some relations, and those that they read at any depth. */
+  static List<Relation.View> reachedFrom(List<RelationId> relations, Catalog catalog) {
+    List<Relation.View> views = new ArrayList<>();
+    Deque<RelationId> left = new ArrayDeque<>(relations);
+    Set<RelationId> seen = new HashSet<>(left);
+    while (!left.isEmpty()) {
+      if (catalog.find(left.remove()).orElse(null) instanceof Relation.View view) {
+        views.add(view);
+        Rels.relations(view.query()).stream().filter(seen::add).forEach(left::add);
+      }
+    }
+    return views;
   }
 
   static boolean readsSuspended(Query query, EpochCatalog epochCatalog) {

@@ -122,7 +122,8 @@ class ShortWindowsTest {
     define("CREATE MATERIALIZED VIEW v AS " + query);
     assertThat(String.join("\n", database.explain(database.catalog().find("v").orElseThrow().id())))
         .contains("pre-aggregated, shared by");
-    String unfinished = "SELECT * FROM (%s) q (ends) WHERE ends > retention_start('pay')".formatted(query);
+    String unfinished =
+        "SELECT * FROM (%s) q (ends) WHERE ends > retention_start('pay')".formatted(query);
     assertEqual("TABLE v", unfinished);
 
     define("CREATE MATERIALIZED VIEW finer AS " + inWindowsOf("4 hours", query));

@@ -174,7 +174,7 @@ class TimedViewsTest {
     Instant reached = versionTime();
     setCalendars(console.cluster.calendar());
     console.scheduler.runFor(5 * SECOND);
-    assertThat(console.countRows(database, "TABLE recent")).isZero();
+    assertThat(console.outcome(console.startRead(database, "TABLE recent", 0))).isEqualTo("55000");
     assertThat(versionTime()).isBetween(reached, reached.plusSeconds(2));
   }
 

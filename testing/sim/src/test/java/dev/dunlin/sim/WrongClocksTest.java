@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,8 +137,9 @@ class WrongClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot(boolean wereFast) {
+  @ValueSource(longs = {-365 * 86_400, -43_200, -300, 300, 43_200, 365 * 86_400})
+  void viewsWhoseTimeIsFarAheadOfMostClocksAreSuspendedUntilItIsNot(long errorSeconds) {
+    boolean wereFast = errorSeconds > 0;
     Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
     List<Machine> machines = console.cluster.machines();
     Database database = databaseOf(machines.getFirst());
@@ -145,8 +149,8 @@ class WrongClocksTest {
     console.define(database, "CREATE MATERIALIZED VIEW other" + query);
     console.define(database, "CREATE MATERIALIZED VIEW above AS SELECT DISTINCT k FROM recent");
     console.write(database, 1, "INSERT INTO t VALUES (1, '" + console.cluster.calendar() + "')");
-    for (int days : wereFast ? List.of(365, 0) : List.of(-365)) {
-      machines.subList(1, 3).forEach(machine -> machine.setCalendarError(Duration.ofDays(days)));
+    for (long seconds : wereFast ? List.of(errorSeconds, 0L) : List.of(errorSeconds)) {
+      machines.subList(1, 3).forEach(each -> each.setCalendarError(Duration.ofSeconds(seconds)));
       console.scheduler.runFor(10 * SECOND);
     }
     assertThat(console.outcome(console.startRead(database, "TABLE recent", 0))).isEqualTo("55000");
@@ -161,6 +165,80 @@ class WrongClocksTest {
     console.scheduler.runFor(10 * SECOND);
     assertThat(console.countRows(database, "TABLE above UNION ALL TABLE other")).isEqualTo(2);
     assertThat(console.countRows(restart(console, machines), "TABLE above")).isOne();
+  }
+
+  @Test
+  void viewsWhoseTimeIsALittleAheadGiveNoFreshRowsUntilTheClocksHaveCaughtUp() {
+    Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = databaseOf(machines.getFirst());
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW recent AS SELECT k FROM t WHERE at > now() - INTERVAL '20 seconds'");
+    for (int seconds : List.of(45, 0)) {
+      machines.forEach(machine -> machine.setCalendarError(Duration.ofSeconds(seconds)));
+      console.scheduler.runFor(5 * SECOND);
+    }
+    console.write(database, 1, "INSERT INTO t VALUES (1, '" + console.cluster.calendar() + "')");
+    assertThat(console.outcome(console.startRead(database, "TABLE recent", 0))).isEqualTo("57P03");
+
+    console.scheduler.runFor(40 * SECOND);
+    console.write(database, 2, "INSERT INTO t VALUES (2, '" + console.cluster.calendar() + "')");
+    assertThat(console.countRows(database, "TABLE recent")).isOne();
+  }
+
+  /**
+   * Two nodes lose their votes, and the others start cold. A slow clock is then past the logged
+   * time, as a right one would be.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {-30, -90, 86_400})
+  void viewsAreNotFreshWhileNoNodeCanTellWhichClockIsWrong(long errorSeconds) {
+    Console console = Console.quick(6, Settings.DEFAULT, 1L << 30);
+    List<Machine> machines = console.cluster.machines();
+    Database database = databaseOf(machines.getFirst());
+    String query = " AS SELECT k FROM t WHERE at < now()";
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TIMESTAMPTZ)");
+    console.define(database, "CREATE MATERIALIZED VIEW past" + query);
+    console.define(database, "CREATE MATERIALIZED VIEW above AS SELECT DISTINCT k FROM past");
+    Relation above = database.catalog().find("above").orElseThrow();
+    long version = console.await(subscribe(database, above, OptionalLong.empty()).next()).version();
+    machines.subList(4, 6).forEach(each -> console.cluster.stop(each, Cluster.Ending.POWER_OFF));
+    console.scheduler.runFor(200 * SECOND);
+    machines.subList(0, 4).forEach(each -> console.cluster.stop(each, Cluster.Ending.POWER_OFF));
+    machines.getFirst().setCalendarError(Duration.ofSeconds(errorSeconds));
+    console.scheduler.runFor(120 * SECOND);
+    machines.subList(0, 4).forEach(console.cluster::start);
+    console.scheduler.runFor(20 * SECOND);
+    database = databaseOf(machines.get(1));
+    String at = console.cluster.calendar().minusSeconds(20).toString();
+    console.write(database, 1, "INSERT INTO t VALUES (1, '" + at + "')");
+
+    assertThat(console.outcome(console.startRead(database, "TABLE above", 0))).isEqualTo("57P03");
+    assertThat(console.read(database, "SELECT _version FROM above", false).stale()).isTrue();
+    assertThat(console.countRows(database, "TABLE t")).isOne();
+    assertThat(console.outcome(console.startDefine(database, "CREATE MATERIALIZED VIEW v" + query)))
+        .isEqualTo("57P03");
+    Subscription waiting = subscribe(database, above, OptionalLong.of(version));
+    assertThatThrownBy(() -> firstRowsOf(console, waiting)).hasMessageContaining("stand still");
+
+    console.cluster.start(machines.getLast());
+    console.scheduler.runFor(10 * SECOND);
+    assertThat(console.countRows(database, "TABLE above")).isOne();
+    assertThat(firstRowsOf(console, subscribe(database, above, OptionalLong.of(version)))).isOne();
+  }
+
+  private static Subscription subscribe(Database database, Relation view, OptionalLong after) {
+    return database.subscribe(view, after, after.isEmpty(), 0);
+  }
+
+  private static int firstRowsOf(Console console, Subscription subscription) {
+    int count = 0;
+    while (count == 0) {
+      count = console.await(subscription.next()).rows().size();
+    }
+    return count;
   }
 
   private static Database restart(Console console, List<Machine> machines) {

@@ -224,7 +224,9 @@ public final class CatalogHistory {
       lastingBytes += horizons.encode().stream().mapToLong(each -> each.array().length).sum();
     }
     Set<Long> made =
-        changes.isEmpty() ? Set.of() : catalogStateMachine.apply(changes, lasting, horizons, current);
+        changes.isEmpty()
+            ? Set.of()
+            : catalogStateMachine.apply(changes, lasting, horizons, current);
     noticesByEpoch.put(epoch, decisions.settled(made));
     if (!changes.isEmpty()) {
       if (epochCatalog().recapped() == current) {

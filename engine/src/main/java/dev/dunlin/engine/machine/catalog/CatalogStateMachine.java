@@ -337,7 +337,7 @@ public final class CatalogStateMachine {
       case Command.Renumber renumber -> renumber(renumber, version);
       case Command.Horizon step -> horizonSteps.add(step);
       case Command.RestartHorizon(RelationId table) -> restarted.add(table);
-      case Command.Clock time -> clock = clock.after(time, version);
+      case Command.Clock time -> clock = clock.after(time, version, catalog.level());
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }

@@ -82,7 +82,11 @@ final class GuardedStateMachine {
    *
    * @param lasting the lasting ones among the records, as they were logged
    */
-  Set<Long> apply(List<Command.ControlRecord> records, List<Bytes> lasting, PlannedHorizons horizons, long version) {
+  Set<Long> apply(
+      List<Command.ControlRecord> records,
+      List<Bytes> lasting,
+      PlannedHorizons horizons,
+      long version) {
     List<CatalogStateMachine.Dated> standing = standing();
     Set<Long> made;
     try {
@@ -100,12 +104,16 @@ final class GuardedStateMachine {
   }
 
   private Set<Long> applyWithFallbacks(
-      List<Command.ControlRecord> records, List<CatalogStateMachine.Dated> standing, PlannedHorizons horizons, long version) {
+      List<Command.ControlRecord> records,
+      List<CatalogStateMachine.Dated> standing,
+      PlannedHorizons horizons,
+      long version) {
     machine = rebuilt();
     var _ = keep(catalogSnapshot());
     Map<Boolean, List<Command.ControlRecord>> byLasting =
         records.stream().collect(Collectors.partitioningBy(CatalogStateMachine::isLasting));
-    List<Command.ControlRecord> sound = withFallbacks(requireNonNull(byLasting.get(true)), horizons, version);
+    List<Command.ControlRecord> sound =
+        withFallbacks(requireNonNull(byLasting.get(true)), horizons, version);
 
     machine.restore(standing, version - 1);
     events.discard();
@@ -145,7 +153,8 @@ final class GuardedStateMachine {
   }
 
   /** Tries some records on a state machine of their own. */
-  private @Nullable RuntimeException failureOf(List<Command.ControlRecord> records, PlannedHorizons horizons, long version) {
+  private @Nullable RuntimeException failureOf(
+      List<Command.ControlRecord> records, PlannedHorizons horizons, long version) {
     CatalogStateMachine trial = rebuilt();
     trial.planUnder(horizons);
     try {

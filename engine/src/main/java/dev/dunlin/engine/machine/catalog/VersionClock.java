@@ -7,6 +7,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import java.util.HashSet;
@@ -37,11 +38,16 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
   /** At full load, that is about once a second. */
   private static final int PERIOD_EPOCHS = 8;
 
+  /** A time that some node logs moves within so many epochs. */
+  public static final int STALL_EPOCHS = 2 * PERIOD_EPOCHS;
+
   /** As far as can be from the epochs that are set aside for expiry. */
   private static final int PHASE = 2;
 
-  /** A time that is no further ahead, as after a mistaken zone, waits for the true time. */
-  private static final long LEAD_MICROS_MAX = Timestamps.DAY;
+  /** A time that is no further ahead waits for the true time, which costs less than rebuilds. */
+  private static final long LEAD_MICROS_MAX = 60 * Timestamps.SECOND;
+
+  private static final long LEVEL_8_LEAD_MICROS_MAX = Timestamps.DAY;
 
   private static final int SPANS_MAX = 256;
   private static final long OPEN = Long.MAX_VALUE;
@@ -75,9 +81,15 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
     return micros - LEAD_MICROS_MAX > otherMicros;
   }
 
-  VersionClock after(Command.Clock notice, long epoch) {
+  /** Whether it has moved in one of its last two chances before an epoch. */
+  public boolean hasJustMoved(long epoch) {
+    return micros > 0 && epoch - since <= STALL_EPOCHS;
+  }
+
+  VersionClock after(Command.Clock notice, long epoch, Level level) {
+    long leadMax = level.isAtLeast(Level.V9) ? LEAD_MICROS_MAX : LEVEL_8_LEAD_MICROS_MAX;
     long next = Math.min(notice.micros(), TimeBounds.LATEST_MICROS);
-    boolean counts = next > micros || (notice.isRestart() && isFarAheadOf(next));
+    boolean counts = next > micros || (notice.isRestart() && micros - leadMax > next);
     return counts && mayMoveIn(epoch) ? set(next, epoch) : this;
   }
 

@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The event loop tells it what it hears. Any thread may ask.
  */
 public final class AgreedTime {
-  /** Clocks that are no further apart agree. */
-  private static final long SPREAD_MICROS_MAX = 10 * Timestamps.SECOND;
-
   /** A clock that is no further ahead is left alone. */
   private static final long LEAD_MICROS_MAX = 2 * Timestamps.SECOND;
+
+  /** A monotonic clock that is further from the earlier bound does not confirm it. */
+  private static final long JUMP_MICROS_MAX = 60 * Timestamps.SECOND;
 
   /** After a longer gap, a late clock is too likely to be a second wrong one. */
   private static final long GAP_MICROS_MAX = Timestamps.DAY;
@@ -50,7 +50,7 @@ public final class AgreedTime {
 
     boolean allowsFor(Bounds other) {
       return Math.max(earliest, other.earliest)
-          <= Math.min(latest, other.latest) + SPREAD_MICROS_MAX;
+          <= Math.min(latest, other.latest) + ClusterTime.SPREAD_MICROS_MAX;
     }
   }
 
@@ -62,10 +62,6 @@ public final class AgreedTime {
   /** From the monotonic clock to the time on which a majority last agreed, or 0. */
   private long agreedOffsetMicros;
 
-  private static boolean isAgreed(ClusterTime time) {
-    return time.latestMicros() - time.earliestMicros() <= SPREAD_MICROS_MAX;
-  }
-
   /** The clocks were read, in whole seconds, between two times of the monotonic clock. */
   public void hear(ClusterTime time, long readAfterMillis, long nowMillis) {
     if (time.equals(ClusterTime.UNKNOWN)) {
@@ -76,7 +72,7 @@ public final class AgreedTime {
             time.earliestMicros(),
             time.latestMicros() + Timestamps.SECOND,
             readAfterMillis,
-            isAgreed(time));
+            time.isAgreed());
     Bounds heard = new Bounds(read.earliest, read.at(nowMillis).latest, nowMillis, read.isAgreed);
     Bounds last = known;
     Bounds carried = last == null ? heard : last.at(nowMillis);
@@ -120,7 +116,7 @@ public final class AgreedTime {
   public void recall(ClusterTime time, long loggedMicros, long nowMillis) {
     long gapMicros = time.latestMicros() - loggedMicros;
     if (agreedOffsetMicros == 0
-        && time.earliestMicros() < loggedMicros - SPREAD_MICROS_MAX
+        && time.earliestMicros() < loggedMicros - ClusterTime.SPREAD_MICROS_MAX
         && gapMicros >= 0
         && gapMicros <= GAP_MICROS_MAX) {
       agreedOffsetMicros = time.latestMicros() - 1000 * nowMillis;
@@ -128,17 +124,19 @@ public final class AgreedTime {
   }
 
   /**
-   * Gives a whole second that the true time has reached, or 0. A monotonic clock can jump too, so
-   * what it has counted since the last agreement only serves to confirm the later bound.
+   * Gives a whole second that the true time has lately reached, or 0 if nothing says which bound is
+   * right. A monotonic clock can jump too, so what it has counted since the last agreement only
+   * serves to confirm one of them.
    */
   public long reachedMicros(ClusterTime time, long nowMillis) {
-    if (isAgreed(time)) {
+    if (time.isAgreed()) {
       agreedOffsetMicros = time.earliestMicros() - 1000 * nowMillis;
     }
     long counted = (agreedOffsetMicros + 1000 * nowMillis) / Timestamps.SECOND * Timestamps.SECOND;
-    return Math.abs(time.latestMicros() - counted) <= LEAD_MICROS_MAX
-        ? Math.clamp(counted, time.earliestMicros(), time.latestMicros())
-        : time.earliestMicros();
+    if (Math.abs(time.latestMicros() - counted) <= LEAD_MICROS_MAX) {
+      return Math.clamp(counted, time.earliestMicros(), time.latestMicros());
+    }
+    return Math.abs(time.earliestMicros() - counted) <= JUMP_MICROS_MAX ? time.earliestMicros() : 0;
   }
 
   /**

@@ -149,7 +149,9 @@ public sealed interface BuildOrder {
     NO_DISK(Suspension.NO_DISK, false),
     FAILED_EXPRESSION("an expression in it has met an internal error. See the nodes' logs", false),
     FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false),
-    FUTURE_TIME(Suspension.FUTURE_TIME, false);
+    /** Only logs of format 8 have it. */
+    FUTURE_TIME(Suspension.FUTURE_TIME, false),
+    TIME_AHEAD(Suspension.TIME_AHEAD, false);
 
     public final String reason;
     public final boolean keepsRows;

@@ -11,6 +11,9 @@ import java.util.NavigableMap;
 public record ClusterTime(long earliestMicros, long latestMicros) {
   public static final ClusterTime UNKNOWN = new ClusterTime(0, Long.MAX_VALUE);
 
+  /** Clocks that are no further apart agree. */
+  public static final long SPREAD_MICROS_MAX = 10_000_000;
+
   private static final long DOUBT_MICROS_MAX = 3_600_000_000L;
 
   /**
@@ -28,6 +31,11 @@ public record ClusterTime(long earliestMicros, long latestMicros) {
   /** A shard's clock moves only as far as a majority requires, in either direction. */
   public long correct(long clockMicros) {
     return Math.clamp(clockMicros, earliestMicros, latestMicros);
+  }
+
+  /** Whether most clocks agree. */
+  public boolean isAgreed() {
+    return latestMicros - earliestMicros <= SPREAD_MICROS_MAX;
   }
 
   /** Whether the bounds are so far apart that a wrong clock must have set one of them. */

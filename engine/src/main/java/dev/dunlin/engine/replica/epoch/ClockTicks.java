@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says when this node is to log the {@link VersionClock}'s next time, under one roster. That time
- * follows the {@link AgreedTime}, so no minority can move it.
+ * follows the {@link AgreedTime}, so no minority can move it. A node that cannot tell which clocks
+ * are right logs nothing, so a time that moves is one that some node has confirmed.
  *
  * <p>The clock stands still while no view reads it. So the first definition that does is held back
  * until the clock is right again, and no version of a view has a time from long ago. A gateway
@@ -104,7 +105,11 @@ final class ClockTicks {
   }
 
   private boolean isRight() {
-    return !heard.isInDoubt() && !lags() && !isInFuture();
+    return !heard.isInDoubt() && !isInFuture() && (target() > 0 ? !lags() : isLoggedByOthers());
+  }
+
+  private boolean isLoggedByOthers() {
+    return catalogHistory.epochCatalog().clock().hasJustMoved(catalogHistory.current());
   }
 
   private boolean isInFuture() {
@@ -121,7 +126,7 @@ final class ClockTicks {
 
   /** The first shard's owner cannot count on from an agreement that was before its start. */
   private boolean knowsBetter() {
-    return reachedMicros > heard.earliestMicros() && lags();
+    return !heard.isAgreed() && lags();
   }
 
   private boolean lags() {

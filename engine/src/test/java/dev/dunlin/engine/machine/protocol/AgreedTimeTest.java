@@ -19,6 +19,16 @@ class AgreedTimeTest {
         .isEqualTo(second);
   }
 
+  @Test
+  void withNoAgreementToCountOnFromNeitherBoundIsTrusted() {
+    AgreedTime time = new AgreedTime();
+    long second = START / SECOND * SECOND;
+    ClusterTime split = new ClusterTime(second - 1800 * SECOND, second + 1800 * SECOND);
+    assertThat(time.reachedMicros(split, 0)).isZero();
+    assertThat(time.reachedMicros(new ClusterTime(second, second), 0)).isEqualTo(second);
+    assertThat(time.reachedMicros(split, 0)).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {-20 * SECOND, -SECOND / 2, 0, 20 * SECOND})
   void aCorrectedTimeRisesWithEachReadingAndIsOwnAgainOnceTheClockIsMended(long error) {
