@@ -5,6 +5,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public final class PiecewiseRun {
   private List<Batch> result = new ArrayList<>();
   private long rowCount;
   private long rankedCount;
+  private long heldWeight;
 
   public PiecewiseRun(Rel fragment) {
     this.fragment = fragment;
@@ -41,6 +43,15 @@ public final class PiecewiseRun {
     } else {
       OneOff.run(fragment, piece).forEach(out);
     }
+  }
+
+  /** Whether the fragment has a LIMIT with no order, and the pieces so far have filled that. */
+  public boolean hasEnough() {
+    return fragment instanceof Rel.Project(Rel.Rank rank, List<?> _)
+        && rank.kind() == Rel.RankKind.ROW_NUMBER
+        && rank.partition().isEmpty()
+        && rank.order().isEmpty()
+        && heldWeight >= rank.placeMax();
   }
 
   /** Gives the rest. */
@@ -72,6 +83,7 @@ public final class PiecewiseRun {
   private void hold(Batch rows) {
     result.add(rows);
     rowCount += rows.size();
+    heldWeight += Arrays.stream(rows.weights()).sum();
   }
 
   /** The best rows of all are among the best of the pieces. */
@@ -81,6 +93,7 @@ public final class PiecewiseRun {
     List<Batch> contenders = result;
     result = new ArrayList<>();
     rowCount = 0;
+    heldWeight = 0;
     OneOff.run(again, (_, rows) -> contenders.forEach(rows)).forEach(this::hold);
     rankedCount = rowCount;
   }

@@ -39,7 +39,7 @@ public final class SplitQuery {
    * An answer of up to this many rows is sorted even if it need not be, so that it reads the same
    * every time.
    */
-  private static final int TIDY_ROWS_MAX = 10_000;
+  public static final int TIDY_ROWS_MAX = 10_000;
 
   private static final int DESCRIBED_COLUMNS_MAX = 20;
   private static final int DESCRIBED_LENGTH_MAX = 64;

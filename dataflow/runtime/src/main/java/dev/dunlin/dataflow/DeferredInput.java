@@ -175,7 +175,7 @@ final class DeferredInput {
   void stopWaiting(Running operator) {
     if (behind.get(operator.number)) {
       behind.clear(operator.number);
-      closeIfEndsBy(operator, Long.MAX_VALUE);
+      closeOpen(operator);
       storeThrough(operator, Long.MAX_VALUE);
     }
   }
@@ -201,11 +201,11 @@ final class DeferredInput {
     ((StatefulInstance) operator.operatorInstance).noteAllStored();
   }
 
-  /** Ends the open stretch that an operator waits in, if that has no epoch after a version. */
-  void closeIfEndsBy(Running operator, long version) {
+  /** Ends the open stretch that an operator waits in. */
+  private void closeOpen(Running operator) {
     int stage = operator.node.operator().stage();
     DeferredBatch open = openByStage.get(stage);
-    if (open != null && open.waiting.get(operator.number) && open.lastEpoch <= version) {
+    if (open != null && open.waiting.get(operator.number)) {
       close(stage);
     }
   }

@@ -118,11 +118,11 @@ final class ExpiryForecast {
     long estimate(StatefulInstance holder, long version, long bytesMax) {
       try {
         // A wide row costs as much as many narrow ones, so the first arcs may have none.
-        long arcPerRow = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(version));
+        long arcPerRow = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(holder.storesAt(version)));
         long read = 0;
         do {
           long next = Math.min(Arc.TURN, Math.max(FIRST_SAMPLES * arcPerRow, 2 * read));
-          holder.read(version, new Arc(read, next), this::add);
+          holder.read(holder.storesAt(version), new Arc(read, next), this::add);
           read = next;
         } while (read < Arc.TURN && read / arcPerRow < COST_ROWS_MAX && !isEnough(read, bytesMax));
         return (long) ((double) shownBytes * Arc.TURN / read);

@@ -9,6 +9,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.segment.ExpiryReadAhead;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.store.Probe;
 import java.util.ArrayDeque;
@@ -114,6 +115,33 @@ final class Flow implements ShardFlow {
   @Override
   public void setHorizons(Map<RelationId, TableHorizon> horizons) {
     nextHorizons = horizons;
+  }
+
+  @Override
+  public boolean hasRetentionsOf(Plan plan) {
+    return ((SharedPlan) plan).hasRetentionsOf(operators.plan());
+  }
+
+  @Override
+  public void expectExpiry(
+      Map<RelationId, TableHorizon> from,
+      Map<RelationId, TableHorizon> to,
+      ExpiryReadAhead.Expectations expectations) {
+    Watchers watched = watchers;
+    if (watched == null) {
+      return;
+    }
+    operators.expiring.forEachGroup((lifetime, members) -> {
+      long floor = lifetime.floor(from);
+      long next = lifetime.floor(to);
+      for (Running operator : next == Long.MIN_VALUE ? Set.<Running>of() : members) {
+        if (!halts.has(operator.number) && operator.readsExpired(watched, operators.plan())) {
+          operator.operatorInstance.forEachExpiring(
+              lifetime.column(),
+              (store, column) -> expectations.expect(store, column, floor, next));
+        }
+      }
+    });
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.dunlin.operators.join.JoinState;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StoreHorizon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A join on one shard. It writes its input to the LSM tree, and holds only caches. */
@@ -241,6 +243,16 @@ final class JoinInstance implements Multiplier {
       begun = now.state().advance(joined -> out.accept(result(now, joined)));
       return begun;
     };
+  }
+
+  @Override
+  public void forEachExpiring(int column, ObjIntConsumer<RowSet> out) {
+    sides().stores().get(JoinInputs.sideOf(step, column)).forEachWith(step, column, out);
+  }
+
+  /** Whether it has cached any rows of the side that has a column of its result. */
+  boolean cachesSideOf(int column) {
+    return sides != null && sides.arrangements().get(JoinInputs.sideOf(step, column)).bytes() > 0;
   }
 
   /** No row is joined. Each side's changes only show how often the other side was read. */

@@ -22,6 +22,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,13 +51,8 @@ final class JoinStores implements StoredRows {
   /** A join's rows expire by a column of its result, which its horizon's cutoffs name. */
   record Expiry(StoreHorizon horizon, int column) {
     RowSet open(long store, Layout layout, Step.Join step, ExchangeInput.JoinSide way) {
-      IntUnaryOperator placeOf =
-          ofResult -> {
-            int inSide = JoinInputs.inSide(step, ofResult);
-            return JoinInputs.sideOf(step, ofResult) != way.side() || way.omitted().get(inSide)
-                ? Layout.NO_TIME
-                : ExchangeInput.JoinSide.placesOf(List.of(inSide), way.omitted()).getFirst();
-          };
+      IntUnaryOperator placeOf = ofResult -> placeIn(way, step, ofResult);
+
       return horizon.open(store, layout.withTime(placeOf.applyAsInt(column)), placeOf);
     }
   }
@@ -98,6 +94,24 @@ final class JoinStores implements StoredRows {
             exchangeInput.target() instanceof Section.ByKey(List<Integer> placedBy)
                 ? Placement.by(placedBy)
                 : Placement.everywhere());
+  }
+
+  /** Where a store has a column of the join's result, or {@link Layout#NO_TIME}. */
+  private static int placeIn(ExchangeInput.JoinSide way, Step.Join step, int ofResult) {
+    int inSide = JoinInputs.inSide(step, ofResult);
+    return JoinInputs.sideOf(step, ofResult) != way.side() || way.omitted().get(inSide)
+        ? Layout.NO_TIME
+        : ExchangeInput.JoinSide.placesOf(List.of(inSide), way.omitted()).getFirst();
+  }
+
+  /** Gives the stores that have a column of the join's result, each with its place. */
+  void forEachWith(Step.Join step, int ofResult, ObjIntConsumer<RowSet> out) {
+    for (Part part : parts) {
+      int place = placeIn(part.input(), step, ofResult);
+      if (place != Layout.NO_TIME) {
+        out.accept(part.rows(), place);
+      }
+    }
   }
 
   /** Where some columns of the side's input are in its rows. */

@@ -10,10 +10,12 @@ import dev.dunlin.operators.OneOff;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.StoreHorizon;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One operator's state on one shard. */
@@ -63,6 +65,11 @@ interface OperatorInstance {
   default Steps expired(long epoch) {
     throw new UnsupportedOperationException("the operator has no lifetime");
   }
+
+  /**
+   * Gives the stores that {@link #expired} reads, each with its place for the lifetime's column.
+   */
+  default void forEachExpiring(int column, ObjIntConsumer<RowSet> out) {}
 
   /** Drops all that {@link #warm} has cached. */
   default void dropCaches() {}

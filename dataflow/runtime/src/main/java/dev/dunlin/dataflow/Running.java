@@ -164,6 +164,20 @@ final class Running {
     }
   }
 
+  /** Whether anybody has to be given the rows that it drops. */
+  boolean givesExpired(Watchers watchers, SharedPlan plan) {
+    return !node.operator().isThreshold()
+        && (watchers.watches(number) || (node.hasFeeds() && readersOfExpired(plan).hasFeeds()));
+  }
+
+  /** A join also reads them to take them out of its cache. */
+  boolean readsExpired(Watchers watchers, SharedPlan plan) {
+    return givesExpired(watchers, plan)
+        || (lifetime != null
+            && operatorInstance instanceof JoinInstance join
+            && join.cachesSideOf(lifetime.column()));
+  }
+
   /** The readers that have to be given the rows that it drops. */
   Node readersOfExpired(SharedPlan plan) {
     if (told == null || toldUnder == null || !toldUnder.hasOperatorsOf(plan)) {

@@ -6,6 +6,7 @@ import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.operators.state.Steps;
+import dev.dunlin.segment.ExpiryReadAhead;
 import dev.dunlin.segment.Increment;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.store.Probe;
@@ -123,6 +124,15 @@ public interface ShardFlow {
    * it is loaded or warmed at. The rows that expire are not among a table's changes.
    */
   void setHorizons(Map<RelationId, TableHorizon> horizons);
+
+  /** Whether the operators that it runs now expire by the retentions of a plan. */
+  boolean hasRetentionsOf(Plan plan);
+
+  /** Names the rows that operators will read as the horizons move from some times to others. */
+  void expectExpiry(
+      Map<RelationId, TableHorizon> from,
+      Map<RelationId, TableHorizon> to,
+      ExpiryReadAhead.Expectations expectations);
 
   /**
    * Starts the next epoch. Epochs count from 1, with no gap. If a view is new in {@code plan}, its

@@ -2,18 +2,22 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.operators.state.Steps;
+import dev.dunlin.segment.PinnedRows;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A shard's part of a view at one version, read a slice at a time while later epochs go on. It
- * outlives the view, but that version must not be forgotten until it is done.
+ * A shard's part of a view at one version, read a slice at a time while later epochs go on. It has
+ * pinned the stores of the view's operator, so it outlives both the view and the version.
  */
 public final class SlicedScan {
   private final Steps steps;
+  private final List<PinnedRows> pins;
   private boolean isDone;
 
-  SlicedScan(Steps steps) {
+  SlicedScan(Steps steps, List<PinnedRows> pins) {
     this.steps = steps;
+    this.pins = pins;
   }
 
   /** Gives a few milliseconds' worth of rows, as {@link ShardFlow#scan} would. */
@@ -23,5 +27,10 @@ public final class SlicedScan {
 
   public boolean isDone() {
     return isDone;
+  }
+
+  /** The reader must close them. */
+  public List<PinnedRows> pins() {
+    return pins;
   }
 }

@@ -244,8 +244,7 @@ final class StagePass {
     if (!operator.expireIn(epoch.number, floor) || operator.node.operator().isThreshold()) {
       return;
     }
-    if (epoch.watchers.watches(operator.number)
-        || (operator.node.hasFeeds() && operator.readersOfExpired(epoch.plan).hasFeeds())) {
+    if (operator.givesExpired(epoch.watchers, epoch.plan)) {
       deferredInput.stopWaiting(operator);
       if (operator.operatorInstance instanceof StatefulInstance holder
           && holder.mayHaveUnstoredBefore(floor)) {
@@ -301,7 +300,7 @@ final class StagePass {
             .computeIfAbsent(operator.number, _ -> new ArrayDeque<>())
             .add(
                 new PartitionRead(
-                    holder.readPartitions(epoch.number - 1, slice.arc()),
+                    holder.readPartitions(holder.storesAt(epoch.number - 1), slice.arc()),
                     Step.concat(slice.gaining(), slice.losing()),
                     counted(out)));
       } else {

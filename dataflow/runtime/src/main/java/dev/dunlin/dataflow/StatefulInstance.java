@@ -23,6 +23,7 @@ import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.segment.Cutoff;
 import dev.dunlin.segment.Layout;
+import dev.dunlin.segment.PinnedRows;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
@@ -35,6 +36,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +203,11 @@ class StatefulInstance implements OperatorInstance {
   }
 
   @Override
+  public void forEachExpiring(int column, ObjIntConsumer<RowSet> out) {
+    out.accept(store(0), column);
+  }
+
+  @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
     List<Integer> columns = operator.lineage().arcColumns();
     Stores before = live(epoch);
@@ -212,9 +219,21 @@ class StatefulInstance implements OperatorInstance {
     }
   }
 
-  /** Gives the rows of the keys on an arc, from the input that was stored up to a version. */
-  void read(long version, Arc arc, Consumer<Batch> rows) {
-    state.snapshot(new Stores.Draft(parts, version), arc, rows);
+  /** Its stores at a version that the shard still has. */
+  Stores storesAt(long version) {
+    return new Stores.Draft(parts, version);
+  }
+
+  /** The same for as long as they are wanted, by part. To be closed. */
+  List<PinnedRows> pin(long version) {
+    return IntStream.range(0, storeCount())
+        .mapToObj(part -> store(part).at(version).pin())
+        .toList();
+  }
+
+  /** Gives the rows of the keys on an arc, from the input that some of those stores have. */
+  void read(Stores stored, Arc arc, Consumer<Batch> rows) {
+    state.snapshot(stored, arc, rows);
   }
 
   /** Whether one key may take many steps to read. Such an operator's input never waits. */
@@ -223,21 +242,17 @@ class StatefulInstance implements OperatorInstance {
         && CachedPartitions.needsWholePartitions(step.rel(), operator.storesDerivedRows());
   }
 
-  Snapshot stored(long version) {
-    return parts.apply(0).at(version);
-  }
-
   boolean readsWholePartitions() {
     return readsWholePartitions(operator);
   }
 
   /** As {@link #read}, for such an operator. */
-  Steps readPartitions(long version, Arc arc) {
-    return ((CachedPartitions) state).snapshotInSteps(new Stores.Draft(parts, version), arc);
+  Steps readPartitions(Stores stored, Arc arc) {
+    return ((CachedPartitions) state).snapshotInSteps(stored, arc);
   }
 
-  long scanCostRows(long version) {
-    return state.snapshotRowCount(new Stores.Draft(parts, version));
+  long scanCostRows(Stores stored) {
+    return state.snapshotRowCount(stored);
   }
 
   /** The changes that more input would make to what {@link #read} gives. Nothing is stored. */

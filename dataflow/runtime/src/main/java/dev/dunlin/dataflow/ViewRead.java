@@ -5,13 +5,16 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.Steps;
+import dev.dunlin.operators.state.Stores;
 import dev.dunlin.segment.KeyCursor;
+import dev.dunlin.segment.PinnedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A shard's part of a view at one version: what its operator has stored, and what still waits. */
 final class ViewRead {
@@ -21,6 +24,7 @@ final class ViewRead {
   private final ViewPlan view;
   private final StatefulInstance holder;
   private final long version;
+  private Stores stores;
   private final List<Integer> key;
 
   /** What the waiting input changes. */
@@ -36,6 +40,7 @@ final class ViewRead {
     this.view = view;
     this.version = version;
     holder = (StatefulInstance) operator.operatorInstance;
+    stores = holder.storesAt(version);
     key = Lineage.places(0, operator.node.operator().step().keyTypes().size());
     changes =
         holder.changesOf(
@@ -46,9 +51,16 @@ final class ViewRead {
             version);
   }
 
+  /** Pins its stores, and reads those in steps from now on. */
+  SlicedScan pinned(Function<ViewRead, Steps> steps) {
+    List<PinnedRows> pins = holder.pin(version);
+    stores = new Stores.Draft(part -> pins.get(part).rows(), version);
+    return new SlicedScan(steps.apply(this), pins);
+  }
+
   /** Gives rows whose weights add up to those of the keys on an arc. */
   void scan(Arc arc, Consumer<Batch> out) {
-    holder.read(version, arc, rows -> view.derive(rows, out));
+    holder.read(stores, arc, rows -> view.derive(rows, out));
     changes.forEach(rows -> view.derive(arc.select(rows, key), out));
   }
 
@@ -59,7 +71,7 @@ final class ViewRead {
     return out -> {
       for (int count = 0; count < STEP_ARCS && !left.isEmpty(); count++) {
         if (begun.isEmpty()) {
-          begun.add(holder.readPartitions(version, left.getFirst()));
+          begun.add(holder.readPartitions(stores, left.getFirst()));
         }
         if (begun.getFirst().advance(rows -> view.derive(rows, out))) {
           return true;
@@ -73,7 +85,7 @@ final class ViewRead {
 
   /** The same for an operator that only keeps rows. No step takes back a row of an earlier one. */
   Steps keptRowsInSteps(long[] keyHashes) {
-    KeyCursor stored = holder.stored(version).cursorByHash(keyHashes);
+    KeyCursor stored = stores.saved(0).cursorByHash(keyHashes);
     List<Batch> unsettled = new ArrayList<>(changes);
     return out -> {
       boolean hasMore = stored.advance(unsettled::add);
@@ -92,7 +104,7 @@ final class ViewRead {
     if (holder.readsWholePartitions()) {
       return partitionsInSteps(List.of(Arc.WHOLE));
     }
-    long length = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(version) / STEP_ROWS);
+    long length = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(stores) / STEP_ROWS);
     long[] cursor = {0};
     return out -> {
       Arc arc = new Arc(cursor[0], Math.min(Arc.TURN, cursor[0] + length));

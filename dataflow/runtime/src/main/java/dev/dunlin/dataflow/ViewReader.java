@@ -6,8 +6,6 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.state.InputPart;
-import dev.dunlin.operators.state.Steps;
-import dev.dunlin.plan.Violations;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,15 +45,7 @@ final class ViewReader {
 
   SlicedScan scanInSlices(RelationId view, int width, long version) {
     ViewPlan viewPlan = operators.plan().views().get(view.number()).forScanOf(width);
-    Steps steps = readInSlices(viewPlan, version, (all, _) -> all).inSteps();
-    return new SlicedScan(rows -> {
-      // A suspended view is read at no version, so nothing keeps its rows once its operator is
-      // gone.
-      if (viewPlan.suspension().isPresent() && !operators.has(viewPlan.tail().source())) {
-        throw Violations.notKept();
-      }
-      return steps.advance(rows);
-    });
+    return read(viewPlan, version, (all, _) -> all).pinned(ViewRead::inSteps);
   }
 
   Optional<SlicedScan> lookUpInSlices(
@@ -69,10 +59,10 @@ final class ViewReader {
     }
     List<Arc> arcs = new ArrayList<>();
     keys.forEachArc(arcs::add);
-    ViewRead read = readInSlices(viewPlan, version, keys::select);
     return Optional.of(
-        new SlicedScan(
-            hasLargeKeys ? read.keptRowsInSteps(keys.hashes()) : read.partitionsInSteps(arcs)));
+        read(viewPlan, version, keys::select)
+            .pinned(read ->
+                hasLargeKeys ? read.keptRowsInSteps(keys.hashes()) : read.partitionsInSteps(arcs)));
   }
 
   boolean isSuspended(RelationId view) {
@@ -94,14 +84,6 @@ final class ViewReader {
   boolean isLive(RelationId view) {
     return operators.plan().views().find(view.number()) != null
         && operators.plan().suspension(view).isEmpty();
-  }
-
-  private ViewRead readInSlices(
-      ViewPlan viewPlan, long version, BiFunction<Batch, List<Integer>, Batch> select) {
-    // Otherwise rows that the read takes as deferred could be stored under its version between two
-    // slices, and count twice.
-    deferredInput.closeIfEndsBy(operators.get(viewPlan.tail().source()), version);
-    return read(viewPlan, version, select);
   }
 
   private ViewRead read(

@@ -21,6 +21,11 @@ final class Cutoffs {
     onlyCommon = common.isNone() ? List.of() : List.of(common);
   }
 
+  /** A copy that has only the cutoff which serves for all. */
+  Cutoffs onlyCommon() {
+    return new Cutoffs(common);
+  }
+
   /** Adds a cutoff for some {@link Run}s or {@link RecentRows}. */
   void add(Cutoff cutoff, List<?> sources) {
     if (common.covers(cutoff)) {

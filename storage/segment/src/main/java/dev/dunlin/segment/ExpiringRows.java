@@ -1,199 +1,262 @@
 package dev.dunlin.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the rows of one run that expire next. A run is sorted by hash, so to find the rows of
- * some times it must be read whole, and a horizon passes it in hundreds of steps. One such pass
- * therefore keeps the rows of many steps. The run never changes, so neither do these.
+ * A cache of the rows of one store that expire next. Runs are sorted by hash, so to find the rows
+ * of some times they must be read whole, and a horizon crosses each in thousands of steps. One such
+ * {@link ExpiryPass pass} therefore keeps the rows of many steps.
+ *
+ * <p>A <em>stretch</em> has all rows of some times: those that its pass found at one version, and
+ * those that have been added since. So merges do not concern it.
  */
 final class ExpiringRows {
-  /** A run is read about this many times while the horizon passes it. */
-  private static final int PASSES = 16;
+  /** The one that the horizon is in, and the next. */
+  static final int STRETCHES_MAX = 2;
 
-  /** The same for a short one, while there is memory to spare. */
-  private static final int SHORT_RUN_PASSES = 4;
+  /** A stretch is given up once it is this many times as large as was planned. */
+  private static final int OVERRUN_FACTOR = 4;
 
-  private final Run run;
+  private record Added(long epoch, Batch rows) {}
+
+  private static final class Stretch {
+    final long version;
+    final long bytesMax;
+    final List<RowsByTime> found = new ArrayList<>();
+    final List<Added> added = new ArrayList<>();
+
+    /** Until its pass has been planned, it takes all rows from its start on. */
+    TimeRange times;
+
+    long halfway = Long.MAX_VALUE;
+    long bytes;
+    boolean isHeld = true;
+    boolean isPlanned;
+
+    /** Both are present while it is being read. */
+    @Nullable ExpiryPass pass;
+
+    @Nullable PinnedRows pinned;
+
+    Stretch(long version, long earliest, long bytesMax) {
+      this.version = version;
+      this.bytesMax = bytesMax;
+      times = TimeRange.since(earliest);
+    }
+  }
+
+  private final LsmTree tree;
   private final PageCache cache;
+  private final Layout layout;
 
-  /** In the order of their times, with no gaps. */
-  private final List<Pass> passes = new ArrayList<>(1);
+  /** In the order of their times, with no gaps. Only the last may be unfinished. */
+  private final List<Stretch> stretches = new ArrayList<>(STRETCHES_MAX);
 
   /** The answer to the last question, which each step of a scan asks again. */
-  private TimeRange asked = TimeRange.NONE;
+  private @Nullable Sources answer;
 
-  private @Nullable List<RecentRows> answer;
-
-  /** The run's rows of some times, up to a position. Each batch is in the order of time. */
-  private final class Pass {
-    final TimeRange times;
-    final List<Batch> batches = new ArrayList<>(1);
-    long position;
-    long bytes;
-
-    Pass(TimeRange times) {
-      this.times = times;
-    }
-
-    /** Returns false if the rows are too many to hold. */
-    boolean readTo(long end, SegmentSettings settings) {
-      Layout layout = run.info.layout();
-      while (position < end) {
-        Sources sources =
-            new Sources(
-                layout,
-                Long.MAX_VALUE,
-                times,
-                new Cutoffs(Cutoff.NONE),
-                RunList.of(List.of(run)),
-                List.of());
-        long to = sources.stepEnd(position, settings.memtableRows());
-        Batch rows = sources.gather(position, to).toBatchByTime();
-        position = to;
-        if (rows != null) {
-          long more = RowBytes.onHeap(rows);
-          batches.add(rows);
-          bytes += more;
-          cache.filtersChanged(more);
-          if (!cache.hasRoomForFilters(0)) {
-            return false;
-          }
-        }
-      }
-      return true;
-    }
-
-    void select(TimeRange wanted, List<Batch> found) {
-      for (Batch rows : batches) {
-        LongColumn sorted = (LongColumn) rows.column(run.info.layout().timeColumn());
-        int from = countWhile(sorted, time -> time < wanted.earliest());
-        int to = countWhile(sorted, time -> time <= wanted.latest());
-        if (from < to) {
-          found.add(rows.slice(from, to));
-        }
-      }
-    }
-  }
-
-  ExpiringRows(Run run, PageCache cache) {
-    this.run = run;
+  /** The layout has the column by which the rows expire. */
+  ExpiringRows(LsmTree tree, PageCache cache, Layout layout) {
+    this.tree = tree;
     this.cache = cache;
+    this.layout = layout;
   }
 
-  /** The run's rows of some times, as one source or none. Null if they are too many to hold. */
-  @Nullable List<RecentRows> within(TimeRange times, SegmentSettings settings) {
-    if (!times.equals(asked)) {
-      asked = times;
-      TimeRange all = run.info.times();
-      TimeRange own = new TimeRange(Math.max(times.earliest(), all.earliest()), times.latest());
-      answer = load(own, settings) ? select(own) : null;
+  int column() {
+    return layout.timeColumn();
+  }
+
+  /** The store has been given some rows. */
+  void add(long epoch, Batch rows) {
+    answer = answer != null && answer.version() < epoch ? answer : null;
+    for (Stretch stretch : stretches) {
+      if (stretch.isHeld) {
+        Batch own = layout.select(rows, stretch.times);
+        if (!own.isEmpty()) {
+          stretch.added.add(new Added(epoch, own));
+          // Until it is planned, the memtables hold nearly all of these too.
+          count(stretch, stretch.isPlanned ? RowBytes.onHeap(own) : 0);
+        }
+      }
     }
-    return answer;
+  }
+
+  /** A version's rows of some times, if it has them all. None of them has expired by then. */
+  Optional<Sources> within(long version, TimeRange times) {
+    if (answer == null || answer.version() != version || !answer.times().equals(times)) {
+      List<Stretch> needed = stretches.stream().filter(one -> one.times.overlaps(times)).toList();
+      boolean hasAll =
+          covers(times) && needed.stream().allMatch(one -> one.isHeld && one.version <= version);
+      answer = hasAll ? select(needed, version, times) : null;
+    }
+    return Optional.ofNullable(answer);
+  }
+
+  /** Whether there is work to do before these times can be asked for. */
+  boolean lacks(TimeRange times) {
+    return !covers(times) && (isReading() || stretches.size() < STRETCHES_MAX);
   }
 
   /**
-   * Does a part of the next pass as the horizon comes near it, so that no step of the horizon has
-   * to read a long run whole.
+   * The next step will ask for these times. A stage may still ask for those of an earlier step, so
+   * a stretch stays until its room is needed.
    */
-  void readAhead(long horizon, SegmentSettings settings) {
-    TimeRange all = run.info.times();
-    boolean isBegun = !passes.isEmpty() && passes.getLast().times.earliest() > horizon;
-    long start = all.earliest();
-    if (!passes.isEmpty()) {
-      TimeRange last = passes.getLast().times;
-      if (!isBegun && last.latest() >= all.latest()) {
-        return;
-      }
-      start = isBegun ? last.earliest() : last.latest() + 1;
+  void expect(TimeRange times) {
+    if (!stretches.isEmpty()
+        && (times.earliest() < stretches.getFirst().times.earliest()
+            || times.earliest() - 1 > stretches.getLast().times.latest())) {
+      clear();
+    } else if (stretches.size() == STRETCHES_MAX
+        && stretches.getFirst().times.latest() < times.earliest()
+        && stretches.getLast().halfway <= times.latest()) {
+      letGo(stretches.removeFirst());
     }
+  }
 
-    // It begins half a pass ahead, and ends a quarter ahead.
-    double dueShare = 2 - 4 * ((double) start - (double) horizon) / passLength(settings);
-    if (start <= horizon || dueShare <= 0 || (!isBegun && cache.areFiltersCrowded())) {
-      return;
+  /**
+   * The next work for the expected times, or else for those that follow. It may run on any thread,
+   * and its result must then be run on this one, before any more is asked for.
+   *
+   * @param bytes the size of a new stretch
+   */
+  Optional<Supplier<Runnable>> nextJob(RowSet store, TimeRange times, long bytes) {
+    Stretch last = stretches.isEmpty() ? null : stretches.getLast();
+    if (last != null && last.pass != null) {
+      return Optional.of(reading(last, last.pass));
     }
-    if (!isBegun) {
-      addPass(start, start, settings);
+    if (last != null
+        && (stretches.size() == STRETCHES_MAX
+            || times.latest() < last.halfway
+            || last.times.latest() == Long.MAX_VALUE)) {
+      return Optional.empty();
     }
-    if (!passes
-        .getLast()
-        .readTo((long) (Math.min(1, dueShare) * (double) Positions.END), settings)) {
-      drop(passes.removeLast());
+    // A pass sees no row that has expired by now.
+    Cutoff cutoff = store.cutoffAt(Long.MAX_VALUE);
+    long earliest = last == null ? times.earliest() : last.times.latest() + 1;
+    if (!cutoff.isNone() && (cutoff.column() != column() || cutoff.time() > earliest)) {
+      clear();
+      return Optional.empty();
     }
+    Stretch next =
+        new Stretch(
+            tree.lastEpoch(), earliest, OVERRUN_FACTOR * bytes + tree.settings().blockBytes());
+    PinnedRows pinned = store.withTime(column()).latest().within(next.times).pin();
+    ExpiryPass pass = new ExpiryPass(pinned.sources, tree.settings());
+    next.pinned = pinned;
+    next.pass = pass;
+    stretches.add(next);
+    return Optional.of(planning(next, pass, Math.max(earliest, times.latest()), bytes));
   }
 
   void clear() {
-    passes.forEach(this::drop);
-    passes.clear();
+    stretches.forEach(this::letGo);
+    stretches.clear();
+    answer = null;
   }
 
-  private boolean load(TimeRange times, SegmentSettings settings) {
-    while (!passes.isEmpty() && !passes.getFirst().times.holds(times.earliest())) {
-      drop(passes.removeFirst());
+  private Supplier<Runnable> planning(Stretch stretch, ExpiryPass pass, long needed, long bytes) {
+    return job(
+        stretch,
+        () -> pass.plan(needed, bytes),
+        span -> {
+          stretch.times = span.times();
+          stretch.halfway = span.halfway();
+          stretch.isPlanned = true;
+          if (span.isCrowd()) {
+            letGo(stretch);
+            return;
+          }
+          stretch.added.replaceAll(
+              some -> new Added(some.epoch(), layout.select(some.rows(), span.times())));
+          count(stretch, stretch.added.stream().map(Added::rows).mapToLong(RowBytes::onHeap).sum());
+        });
+  }
+
+  private Supplier<Runnable> reading(Stretch stretch, ExpiryPass pass) {
+    return job(
+        stretch,
+        pass::advance,
+        rows -> {
+          if (pass.isDone()) {
+            endPass(stretch);
+          }
+          rows.ifPresent(stretch.found::add);
+          count(stretch, rows.map(RowsByTime::heapBytes).orElse(0L));
+        });
+  }
+
+  /** The stretch may be let go of while its job is on another thread. */
+  private static <T> Supplier<Runnable> job(Stretch stretch, Supplier<T> read, Consumer<T> take) {
+    PinnedRows pinned = requireNonNull(stretch.pinned);
+    return () -> {
+      Optional<T> result = pinned.whileOpen(read);
+      return () -> result.filter(_ -> stretch.isHeld).ifPresent(take);
+    };
+  }
+
+  private boolean isReading() {
+    return !stretches.isEmpty() && stretches.getLast().pass != null;
+  }
+
+  /** Whether the stretches that are not being read have all these times. */
+  private boolean covers(TimeRange times) {
+    int doneCount = stretches.size() - (isReading() ? 1 : 0);
+    return doneCount > 0
+        && stretches.getFirst().times.earliest() <= times.earliest()
+        && times.latest() <= stretches.get(doneCount - 1).times.latest();
+  }
+
+  private void count(Stretch stretch, long moreBytes) {
+    stretch.bytes += moreBytes;
+    cache.filtersChanged(moreBytes);
+    if (stretch.bytes > stretch.bytesMax) {
+      letGo(stretch);
     }
-    if (passes.isEmpty()) {
-      addPass(times.earliest(), times.latest(), settings);
-    } else if (passes.getLast().times.latest() < times.latest()) {
-      addPass(passes.getLast().times.latest() + 1, times.latest(), settings);
+    cache.trim();
+  }
+
+  private void letGo(Stretch stretch) {
+    cache.filtersChanged(-stretch.bytes);
+    stretch.bytes = 0;
+    stretch.found.clear();
+    stretch.added.clear();
+    stretch.isHeld = false;
+    endPass(stretch);
+  }
+
+  private static void endPass(Stretch stretch) {
+    if (stretch.pinned != null) {
+      stretch.pinned.close();
     }
-    for (Pass pass : passes) {
-      if (pass.times.overlaps(times) && !pass.readTo(Positions.END, settings)) {
-        clear();
-        return false;
+    stretch.pinned = null;
+    stretch.pass = null;
+  }
+
+  private Sources select(List<Stretch> needed, long version, TimeRange times) {
+    Gathering all = new Gathering(layout, times);
+    for (Stretch stretch : needed) {
+      stretch.found.forEach(rows -> rows.select(times, all));
+      stretch.added.stream()
+          .filter(some -> some.epoch() <= version)
+          .forEach(some -> all.add(some.rows()));
+    }
+    List<RecentRows> recents = new ArrayList<>(1);
+    if (all.rowCount() > 0) {
+      recents.add(new RecentRows(layout));
+      try (RowBuffer rows = all.decode()) {
+        recents.getFirst().add(0, rows.toBatch());
       }
     }
-    return true;
-  }
-
-  /** It reaches a pass's length beyond the times that are needed. */
-  private void addPass(long earliest, long latestNeeded, SegmentSettings settings) {
-    long latest = (long) ((double) latestNeeded + passLength(settings));
-    passes.add(new Pass(new TimeRange(earliest, Math.max(latestNeeded, latest))));
-  }
-
-  private double passLength(SegmentSettings settings) {
-    TimeRange all = run.info.times();
-    boolean isShort = run.info.rowCount() <= settings.memtableRows() && cache.hasSpareRoom();
-    double length = Math.max(1, (double) all.latest() - (double) Math.max(all.earliest(), 0));
-    return length / (isShort ? SHORT_RUN_PASSES : PASSES);
-  }
-
-  private void drop(Pass pass) {
-    cache.filtersChanged(-pass.bytes);
-  }
-
-  private List<RecentRows> select(TimeRange times) {
-    List<Batch> found = new ArrayList<>(0);
-    for (Pass pass : passes) {
-      if (pass.times.overlaps(times)) {
-        pass.select(times, found);
-      }
-    }
-    if (found.isEmpty()) {
-      return List.of();
-    }
-    RecentRows rows = new RecentRows(run.info.layout());
-    rows.add(0, Batch.concat(found));
-    return List.of(rows);
-  }
-
-  private static int countWhile(LongColumn sorted, LongPredicate test) {
-    int low = 0;
-    for (int high = sorted.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (test.test(Layout.timeAt(sorted, middle))) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return new Sources(
+        layout, version, times, new Cutoffs(Cutoff.NONE), RunList.of(List.of()), recents);
   }
 }

@@ -53,6 +53,14 @@ final class Gathering {
     rowCount += rows.size();
   }
 
+  /** The same for a block's rows from one up to another. They need not be sorted. */
+  void addWhole(Block block, int from, int to) {
+    if (from < to) {
+      parts.add(new Part(block, from, to, null));
+      rowCount += to - from;
+    }
+  }
+
   void add(RecentRows source, Batch rows) {
     add(cutoffs.kept(source, rows));
   }
@@ -123,7 +131,8 @@ final class Gathering {
     return buffer;
   }
 
-  private RowBuffer decode() {
+  /** All the rows that it has taken, of which there are some, as they came. To be closed. */
+  RowBuffer decode() {
     int width = width();
     boolean[] hasCodes = new boolean[width];
     boolean[] hasMarks = new boolean[width];
@@ -165,17 +174,6 @@ final class Gathering {
     boolean isSorted = runCount == 1 && batches.isEmpty() && packs.isEmpty();
     try (RowBuffer rows = isSorted ? decode() : sort(from, to)) {
       return rows == null || rows.size() == 0 ? null : rows.toBatch();
-    }
-  }
-
-  /** The rows of one run in the order of their times, if it has taken any. */
-  @Nullable Batch toBatchByTime() {
-    if (rowCount == 0) {
-      return null;
-    }
-    try (RowBuffer rows = decode()) {
-      rows.sortByTime(layout.timeColumn());
-      return rows.toBatch();
     }
   }
 

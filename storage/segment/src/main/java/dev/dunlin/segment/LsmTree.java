@@ -68,6 +68,7 @@ public final class LsmTree {
   private final SegmentSettings settings;
   private final PageCache cache = new PageCache(Long.MAX_VALUE);
   private final LookupCosts lookupCosts = new LookupCosts();
+  private final ExpiryReadAhead expiryReadAhead = new ExpiryReadAhead(this, cache);
   private final OpenSegments files;
   private final Deque<SegmentManifest> offered = new ArrayDeque<>();
   private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
@@ -82,6 +83,7 @@ public final class LsmTree {
   private final LongHashSet emptyStores = new LongHashSet();
 
   private long switchCount;
+  private long lastEpoch;
   private long readableFrom;
   private long memtableBytes;
   private boolean isEncoding;
@@ -127,6 +129,7 @@ public final class LsmTree {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
+    expiryReadAhead.review(_ -> {});
     emptyStores.clear();
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
@@ -316,14 +319,30 @@ public final class LsmTree {
     return loadIndex(store) || keyFilter(store).tend(() -> latestSources(store, layout));
   }
 
-  /** A store's horizon has come to a time, and its expiring rows are wanted. */
-  void readAheadOf(long store, Cutoff cutoff) {
-    SavedRuns runs = files.runsOf(store).unexpired(cutoff).withRowsOver(settings.memtableRows());
-    for (Run run : new RunList(runs, List.of())) {
-      if (run.info.layout().timeColumn() == cutoff.column()) {
-        run.expiring().readAhead(cutoff.time(), settings);
-      }
-    }
+  public ExpiryReadAhead expiryReadAhead() {
+    return expiryReadAhead;
+  }
+
+  SavedRuns savedRuns(long store) {
+    return files.runsOf(store);
+  }
+
+  long filesLength() {
+    return files.manifest().segments().stream().mapToLong(Segment::length).sum();
+  }
+
+  /** Keeps the present files open until the result is run, on any thread. */
+  Runnable holdFiles() {
+    return files.hold();
+  }
+
+  /** No store has rows or a cutoff of a later epoch. */
+  long lastEpoch() {
+    return Math.max(lastEpoch, filesCut());
+  }
+
+  void noteEpoch(long epoch) {
+    lastEpoch = Math.max(lastEpoch, epoch);
   }
 
   Sources latestSources(long store, Layout layout) {
@@ -369,6 +388,7 @@ public final class LsmTree {
   public void close() {
     offered.forEach(manifest -> manifest.release().run());
     offered.clear();
+    expiryReadAhead.review(_ -> {});
     dropKeyFilters(_ -> true);
     files.switchTo(SegmentManifest.EMPTY);
   }
@@ -377,6 +397,8 @@ public final class LsmTree {
       long store, Layout layout, long epoch, Batch rows, boolean keepsVersions, boolean expires) {
     Memtable memtable = memtable(store, layout, epoch);
     memtableBytes += memtable.add(epoch, rows, keepsVersions, expires);
+    noteEpoch(epoch);
+    expiryReadAhead.added(store, epoch, rows);
     KeyFilter filter = keyFilters.get(store);
     if (filter != null && filter.isInUse()) {
       filter.add(layout.keyHashes(rows));
@@ -486,13 +508,8 @@ public final class LsmTree {
       runs.addAll(0, new RunList(saved, List.of()));
       saved = SavedRuns.NONE;
     }
-    runs.removeIf(run -> {
-      boolean hasExpired = cutoffs.takeAllOf(run);
-      if (hasExpired) {
-        run.dropExpiring();
-      }
-      return hasExpired;
-    });
+    runs.removeIf(cutoffs::takeAllOf);
+
     if (!times.equals(TimeRange.ALL)) {
       saved = saved.overlapping(column, times);
       runs.removeIf(run -> !run.info.timesIn(column).overlaps(times));

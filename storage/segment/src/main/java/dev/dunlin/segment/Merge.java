@@ -22,9 +22,6 @@ public final class Merge implements RunStream {
 
   static final int COPIED_BYTES_FOR_EACH_ROW = 32;
 
-  /** Room for the index page that each run is at. */
-  private static final long CACHE_BYTES_FOR_EACH_RUN = 32 << 10;
-
   private final SegmentManifest manifest;
   private final List<Segment> inputs;
 
@@ -345,7 +342,7 @@ public final class Merge implements RunStream {
                 cache));
       }
     }
-    cache.limitTo(CACHE_BYTES_FOR_EACH_RUN * (runs.size() + 1));
+    cache.limitTo(PageCache.scanBytes(runs.size()));
     return runs;
   }
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.segment;
 
+import static dev.dunlin.core.Invariants.check;
+
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.procedures.ObjectProcedure;
@@ -32,6 +34,7 @@ final class OpenSegments {
   private int[] formerPlaces = {};
 
   private SegmentManifest manifest = SegmentManifest.EMPTY;
+  private Users users = new Users(manifest.release());
 
   OpenSegments(LongPredicate shardHolds, PageCache cache) {
     this.shardHolds = shardHolds;
@@ -54,8 +57,15 @@ final class OpenSegments {
     formerByStore = byStore;
     byStore = new LongObjectHashMap<>(formerByStore.size());
     formerPlaces = next.segments().stream().mapToInt(manifest.segments()::indexOf).toArray();
-    manifest.release().run();
+    users.leave();
+    users = new Users(next.release());
     manifest = next;
+  }
+
+  /** Keeps the manifest's files open until the result is run, on any thread. */
+  Runnable hold() {
+    check(users.tryJoin(), "the manifest in use has been released");
+    return users::leave;
   }
 
   /** Those that have rows. */

@@ -21,6 +21,9 @@ final class PageCache {
    */
   private static final int MISSES_FOR_EACH_TAKEN = 16;
 
+  private static final int EXPIRING_PART = 8;
+  private static final long SCAN_BYTES_FOR_EACH_RUN = 32 << 10;
+
   /** Within this part of its limit, it counts as full. */
   private static final int SLACK_PART = 32;
 
@@ -58,6 +61,15 @@ final class PageCache {
     this.bytesMax = bytesMax;
   }
 
+  /** Room for the page that each of some runs is at. */
+  static PageCache forScanOf(int runCount) {
+    return new PageCache(scanBytes(runCount));
+  }
+
+  static long scanBytes(int runCount) {
+    return SCAN_BYTES_FOR_EACH_RUN * (runCount + 1);
+  }
+
   /** Any thread may call. */
   void limitTo(long limit) {
     bytesMax = limit;
@@ -70,6 +82,11 @@ final class PageCache {
   /** Key filters may take most of it, since each spares many pages from being asked. */
   boolean hasRoomForFilters(long moreBytes) {
     return filterBytes + moreBytes <= bytesMax - bytesMax / PAGES_PART_MIN;
+  }
+
+  /** What {@link ExpiringRows} may take. They count as filters, but need not wait for room. */
+  long expiringBytesMax() {
+    return bytesMax / EXPIRING_PART;
   }
 
   /** Whether key filters have all but filled their part. */

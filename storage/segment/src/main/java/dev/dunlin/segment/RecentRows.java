@@ -137,7 +137,9 @@ final class RecentRows {
     }
   }
 
-  private void forEachBatch(int end, Consumer<Batch> out) {
+  /** Gives all rows of a version, which has at least the first epoch. */
+  void forEachBatch(long version, Consumer<Batch> out) {
+    int end = rowCount(version);
     for (Chunk chunk : chunks) {
       if (chunk.start < end) {
         out.accept(chunk.slice(chunk.start, Math.min(end, chunk.end)));
@@ -202,7 +204,7 @@ final class RecentRows {
       long from, long to, long version, int timeColumn, TimeRange times, Consumer<Batch> out) {
     int end = rowCount(version);
     if (from == 0 && to == Positions.END) {
-      forEachBatch(end, out);
+      forEachBatch(version, out);
       return;
     }
     IntArrayList rows = new IntArrayList();

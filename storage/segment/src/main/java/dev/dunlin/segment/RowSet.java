@@ -16,12 +16,28 @@ public final class RowSet {
   private final boolean keepsVersions;
   private final StoreHorizon.@Nullable OfStore horizon;
 
+  /** If present, it reads these in place of the tree. */
+  private final @Nullable Pinned pinned;
+
+  private record Pinned(Sources sources, KeyFilter keyFilter) {}
+
   RowSet(
       LsmTree tree,
       long store,
       Layout layout,
       boolean keepsVersions,
       StoreHorizon.@Nullable OfStore horizon) {
+    this(tree, store, layout, keepsVersions, horizon, null);
+  }
+
+  private RowSet(
+      LsmTree tree,
+      long store,
+      Layout layout,
+      boolean keepsVersions,
+      StoreHorizon.@Nullable OfStore horizon,
+      @Nullable Pinned pinned) {
+    this.pinned = pinned;
     this.horizon = horizon;
     this.tree = tree;
     this.store = store;
@@ -45,6 +61,7 @@ public final class RowSet {
    * have the same number and classes of columns.
    */
   public void add(long epoch, Batch rows) {
+    check(pinned == null, "pinned rows were added to");
     if (!rows.isEmpty()) {
       tree.add(
           store,
@@ -83,28 +100,47 @@ public final class RowSet {
 
   /**
    * The rows that expire in an epoch in which the store's horizon {@linkplain StoreHorizon#risesIn
-   * rises}, as the version before has them. To read these costs little more than those rows.
+   * rises}, as the version before has them. To read these costs little more than those rows, if the
+   * {@link ExpiryReadAhead} has expected them.
    */
   public Snapshot expiringIn(long epoch) {
     Cutoff before = cutoffAt(epoch - 1);
     Cutoff now = cutoffAt(epoch);
-    if (!before.isNone()) {
-      tree.readAheadOf(store, before);
-    }
-
     // Its time column may have changed since.
-    RowSet then = new RowSet(tree, store, layout.withTime(now.column()), keepsVersions, horizon);
+    RowSet then = withTime(now.column());
+
     // The least long stands for NULL.
     long from = Math.max(Long.MIN_VALUE + 1, now.covers(before) ? before.time() : Long.MIN_VALUE);
     return then.at(epoch - 1).within(new TimeRange(from, now.time() - 1)).expiring();
   }
 
+  long number() {
+    return store;
+  }
+
+  /** The same store, read by another time than its runs may have bounds of. */
+  RowSet withTime(int column) {
+    return new RowSet(tree, store, layout.withTime(column), keepsVersions, horizon);
+  }
+
+  PinnedRows pin(Sources sources) {
+    check(pinned == null, "pinned rows were pinned again");
+    return new PinnedRows(this, sources, tree.holdFiles());
+  }
+
+  RowSet reading(Sources detached) {
+    KeyFilter own = new KeyFilter(new PageCache(0), settings());
+    return new RowSet(tree, store, layout, keepsVersions, null, new Pinned(detached, own));
+  }
+
   void noteLookupCost(long cost) {
-    tree.lookupCosts().add(store, cost);
+    if (pinned == null) {
+      tree.lookupCosts().add(store, cost);
+    }
   }
 
   KeyFilter keyFilter() {
-    return tree.keyFilter(store);
+    return pinned == null ? tree.keyFilter(store) : pinned.keyFilter();
   }
 
   SegmentSettings settings() {
@@ -116,11 +152,21 @@ public final class RowSet {
   }
 
   Sources sources(long version, TimeRange times) {
-    return tree.sources(store, layout, version, times, horizon);
+    if (pinned == null) {
+      return tree.sources(store, layout, version, times, horizon);
+    }
+    return times.equals(TimeRange.ALL) ? pinned.sources() : pinned.sources().within(times);
+  }
+
+  /** The same for the times that a horizon passes after that version. */
+  Sources expiringSources(long version, TimeRange times) {
+    return tree.expiryReadAhead()
+        .within(store, layout.timeColumn(), version, times)
+        .orElseGet(() -> sources(version, times));
   }
 
   /** They have every row that any version which can still be read has. */
   Sources allSources() {
-    return tree.latestSources(store, layout);
+    return pinned == null ? tree.latestSources(store, layout) : pinned.sources();
   }
 }

@@ -64,8 +64,6 @@ final class Run {
   private long gapTo;
   private int blockAfterGap;
 
-  private @Nullable ExpiringRows expiring;
-
   /** A run in memory. */
   Run(EncodedRun run, PageCache cache) {
     this.cache = cache;
@@ -88,6 +86,30 @@ final class Run {
     source = segment.bytes();
     directory = segment.directory();
     offset = directory.offset(place);
+  }
+
+  private Run(Run original, PageCache cache) {
+    this.cache = cache;
+    info = original.info;
+    filtersRows = original.filtersRows;
+    source = original.source;
+    offset = original.offset;
+    shardHolds = original.shardHolds;
+    directory = original.directory;
+    place = original.place;
+    if (original.footer != null) {
+      setFooter(original.footer);
+    }
+  }
+
+  /** The same run for another thread, which keeps the files open. It need not be closed. */
+  Run detached(PageCache own) {
+    return new Run(this, own);
+  }
+
+  /** What its own bytes take, if it is in no file. */
+  long heapBytes() {
+    return directory == null ? info.length() : 0;
   }
 
   /** Whether all its rows are sure to have their times in a range. */
@@ -226,20 +248,6 @@ final class Run {
     return directory == null ? 0 : directory.visitCost(place);
   }
 
-  ExpiringRows expiring() {
-    if (expiring == null) {
-      expiring = new ExpiringRows(this, cache);
-    }
-    return expiring;
-  }
-
-  void dropExpiring() {
-    if (expiring != null) {
-      expiring.clear();
-      expiring = null;
-    }
-  }
-
   /**
    * Says that some neighbouring blocks will soon be read. Only those of the first page are fetched.
    */
@@ -365,7 +373,7 @@ final class Run {
 
   /** Lets go of all pages. It is not read again. */
   void close() {
-    dropExpiring();
+
     for (int number = 0; number < Math.max(1, pages.length); number++) {
       evict(number);
     }
@@ -401,13 +409,17 @@ final class Run {
     if (length == 0) {
       return Footer.ONE_BLOCK;
     }
-    if (footer == null) {
-      footer = Footer.read(Checksummed.read(source, offset + info.length() - length, length));
-      pages = new Page[footer.firsts().length];
-      filters = new long[pages.length + 1][];
-      filters[pages.length] = BloomFilter.FULL;
-    }
-    return footer;
+    return footer != null
+        ? footer
+        : setFooter(Footer.read(Checksummed.read(source, offset + info.length() - length, length)));
+  }
+
+  private Footer setFooter(Footer read) {
+    footer = read;
+    pages = new Page[read.firsts().length];
+    filters = new long[pages.length + 1][];
+    filters[pages.length] = BloomFilter.FULL;
+    return read;
   }
 
   private PageFinder finder() {

@@ -69,7 +69,7 @@ final class SavedRuns {
     }
     if (unexpired == null || !cutoff.equals(unexpiredBy)) {
       unexpiredBy = cutoff;
-      unexpired = only(place -> !letGoIfExpired(place, cutoff));
+      unexpired = only(place -> !cutoff.takesAllOf(timesIn(place, cutoff.column())));
     }
     return unexpired;
   }
@@ -79,8 +79,13 @@ final class SavedRuns {
     return only(place -> timesIn(place, column).overlaps(times));
   }
 
-  SavedRuns withRowsOver(long count) {
-    return rowCount <= count ? NONE : only(place -> numbers[NUMBERS * place + ROW_COUNT] > count);
+  /** Bounds of all their rows. */
+  TimeRange times(int column) {
+    TimeRange all = TimeRange.NONE;
+    for (int place = 0; place < runs.length; place++) {
+      all = all.union(timesIn(place, column));
+    }
+    return all;
   }
 
   long estimatedWeight(Cutoff cutoff) {
@@ -90,14 +95,6 @@ final class SavedRuns {
           cutoff.estimateLeft(numbers[NUMBERS * place + WEIGHT], timesIn(place, cutoff.column()));
     }
     return weight;
-  }
-
-  private boolean letGoIfExpired(int place, Cutoff cutoff) {
-    boolean hasExpired = cutoff.takesAllOf(timesIn(place, cutoff.column()));
-    if (hasExpired) {
-      runs[place].dropExpiring();
-    }
-    return hasExpired;
   }
 
   private TimeRange timesIn(int place, int column) {

@@ -50,9 +50,14 @@ public final class Snapshot {
     return new Snapshot(rows, version, times, epoch, isExpiring);
   }
 
-  /** The same rows, for one who will go on to ask for the times that follow. */
+  /** The same rows, which the {@link ExpiryReadAhead} may have at hand. */
   Snapshot expiring() {
     return new Snapshot(rows, version, times, lastChange, true);
+  }
+
+  /** These rows for as long as they are wanted, and for any thread. To be closed. */
+  public PinnedRows pin() {
+    return rows.pin(sources());
   }
 
   /**
@@ -213,21 +218,9 @@ public final class Snapshot {
   }
 
   private Sources sources() {
-    Sources sources = rows.sources(version, times);
+    Sources sources =
+        isExpiring ? rows.expiringSources(version, times) : rows.sources(version, times);
     sources.recents().removeIf(recent -> recent.firstEpoch() > lastChange);
-    return isExpiring ? sources.only(run -> !addFromCache(run, sources)) : sources;
-  }
-
-  private boolean addFromCache(Run run, Sources sources) {
-    int column = rows.layout().timeColumn();
-    List<RecentRows> cached =
-        run.info.layout().timeColumn() != column || run.liesWithin(column, times)
-            ? null
-            : run.expiring().within(times, rows.settings());
-    if (cached != null) {
-      sources.recents().addAll(cached);
-      sources.cutoffs().of(run).forEach(cutoff -> sources.cutoffs().add(cutoff, cached));
-    }
-    return cached != null;
+    return sources;
   }
 }

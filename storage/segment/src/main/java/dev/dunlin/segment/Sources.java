@@ -1,6 +1,8 @@
 package dev.dunlin.segment;
 
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -31,10 +33,40 @@ record Sources(
     return new Sources(layout, version, times, cutoffs, RunList.of(kept), recents);
   }
 
-  /** The same for other times. */
+  /** The same for fewer times. */
   Sources within(TimeRange range) {
-    return new Sources(layout, version, range, cutoffs, runs, recents)
+    return new Sources(layout, version, times.intersection(range), cutoffs, runs, recents)
         .only(run -> run.info.timesIn(layout.timeColumn()).overlaps(range));
+  }
+
+  /** The same rows in objects of its own, which nothing in the tree changes or closes. */
+  Sources detached() {
+    PageCache cache = PageCache.forScanOf(runs.size());
+    Cutoffs ownCutoffs = cutoffs.onlyCommon();
+    List<Run> ownRuns = new ArrayList<>();
+    for (Run run : runs) {
+      ownRuns.add(run.detached(cache));
+      cutoffs.of(run).forEach(cutoff -> ownCutoffs.add(cutoff, List.of(ownRuns.getLast())));
+    }
+    List<Batch> batches = new ArrayList<>();
+    for (RecentRows recent : recents) {
+      recent.forEachBatch(version, rows -> batches.add(cutoffs.kept(recent, rows)));
+    }
+    batches.removeIf(Batch::isEmpty);
+    List<RecentRows> ownRecents = new ArrayList<>(1);
+    if (!batches.isEmpty()) {
+      ownRecents.add(new RecentRows(layout));
+      batches.forEach(rows -> ownRecents.getFirst().add(0, rows));
+    }
+    return new Sources(layout, version, times, ownCutoffs, RunList.of(ownRuns), ownRecents);
+  }
+
+  /** What its rows take that are in no file. */
+  long heapBytes() {
+    long[] bytes = {runs.stream().mapToLong(Run::heapBytes).sum()};
+    recents.forEach(
+        recent -> recent.forEachBatch(version, rows -> bytes[0] += RowBytes.onHeap(rows)));
+    return bytes[0];
   }
 
   /** Where a step of a scan is to end, so that it takes about this many rows. */

@@ -101,6 +101,7 @@ public final class StoreHorizon {
     check(epoch >= steps.getLast().epoch(), "a horizon is moved in a past epoch");
     if (!cutoff.covers(last)) {
       stores.forEach((store, own) -> {
+        tree.expiryReadAhead().forget(store);
         if (record(store, own, epoch, last)) {
           tree.closeMemtable(store, epoch);
         }
@@ -108,6 +109,7 @@ public final class StoreHorizon {
       ended.add(new Step(epoch, last));
     }
     steps.add(new Step(epoch, cutoff));
+    tree.noteEpoch(epoch);
     while (steps.size() > 1 && steps.get(1).epoch() <= tree.earliestVersionInUse()) {
       steps.removeFirst();
     }

@@ -17,7 +17,11 @@ public record TimeRange(long earliest, long latest) {
     return Math.max(earliest, other.earliest) <= Math.min(latest, other.latest);
   }
 
-  TimeRange union(TimeRange other) {
+  public TimeRange intersection(TimeRange other) {
+    return new TimeRange(Math.max(earliest, other.earliest), Math.min(latest, other.latest));
+  }
+
+  public TimeRange union(TimeRange other) {
     return new TimeRange(Math.min(earliest, other.earliest), Math.max(latest, other.latest));
   }
 

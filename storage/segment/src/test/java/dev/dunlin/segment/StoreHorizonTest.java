@@ -8,14 +8,19 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreHorizonTest {
   /** A key and two times. */
@@ -27,6 +32,7 @@ class StoreHorizonTest {
   private final List<Segment> segments = new ArrayList<>();
   private LsmTree tree = new LsmTree(_ -> true, SETTINGS);
   private StoreHorizon horizon = tree.newHorizon();
+  private final Deque<Runnable> jobs = new ArrayDeque<>();
   private long mergedBytes;
 
   @Test
@@ -76,29 +82,69 @@ class StoreHorizonTest {
     assertThat(collect(out -> manifest(4 * CUT_EPOCHS).scan(1, SETTINGS, out))).isEmpty();
   }
 
-  @Test
-  void noStepOfTheHorizonReadsALongRunWhole() {
+  /** The cache has 6 B for a row, which the key filters have filled. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, Layout.NO_TIME})
+  void noStepOfTheHorizonReadsALongRunWhateverItsBoundsAndMerges(int boundedColumn) {
+    int rowCount = 100_000;
+    int stepRows = 50;
+    SegmentSettings settings = new SegmentSettings(64, 512, 256);
+    Random random = new Random(1);
     BatchBuilder rows = new BatchBuilder(TYPES, 0);
-    for (long time = 1000; time < 3000; time++) {
-      rows.add(1, time, time, 0L);
+    for (long time = 0; time < rowCount; time++) {
+      // Half of all rows lie in the first hundredth of the times.
+      rows.add(1, random.nextLong(), time < rowCount / 2 ? time : 100 * time, 0L);
     }
-    Layout layout = open(1).layout();
-    Segment saved = Segment.inMemory(List.of(EncodedRun.of(1, layout, rows.build(), SETTINGS)));
+    Layout layout = open(boundedColumn).layout();
+    Segment saved = Segment.inMemory(List.of(EncodedRun.of(1, layout, rows.build(), settings)));
     long[] readBytes = {0};
-    segments.add(
-        saved.withBytes((offset, length) -> {
-          readBytes[0] += length;
-          return saved.bytes().read(offset, length);
-        }));
-    tree.startFrom(manifest(800));
-    horizon.moveTo(800, new Cutoff(1, 800));
-    for (long epoch = 801; epoch <= 3000; epoch++) {
-      readBytes[0] = 0;
-      horizon.moveTo(epoch, new Cutoff(1, epoch));
-      assertThat(rowsOf(open(1).expiringIn(epoch)))
-          .isEqualTo(epoch > 1000 ? Set.of(List.of(epoch - 1, epoch - 1, 0L)) : Set.of());
-      assertThat(readBytes[0]).isLessThan(saved.length() / 8);
+    Supplier<Segment> copy =
+        () ->
+            saved.withBytes((offset, length) -> {
+              readBytes[0] += length;
+              return saved.bytes().read(offset, length);
+            });
+    tree = new LsmTree(_ -> true, settings);
+    tree.limitCache(6L * rowCount);
+    segments.add(copy.get());
+    tree.startFrom(manifest(1));
+    horizon = tree.newHorizon();
+
+    for (long epoch = 2, to = stepRows; to <= rowCount / 4; epoch++, to += stepRows) {
+      expect(1, to);
+      do {
+        tree.expiryReadAhead().advance(this::putAside);
+      } while (tree.expiryReadAhead().isBehind() && runJob());
+      runJob();
+      // To the tree, this is what a merge looks like.
+      segments.set(0, copy.get());
+      tree.offer(manifest(1));
+
+      long before = readBytes[0];
+      horizon.moveTo(epoch, new Cutoff(1, to));
+      assertThat(rowsOf(open(1).expiringIn(epoch))).hasSize(stepRows);
+      assertThat(readBytes[0]).as("the step to %d", to).isEqualTo(before);
+      assertThat(tree.cacheBytes()).isLessThan(2L * rowCount);
     }
+    assertThat(readBytes[0]).isLessThan(20 * saved.length());
+  }
+
+  private void expect(int column, long to) {
+    tree.expiryReadAhead()
+        .review(next -> next.expect(open(column), column, horizon.latest().time(), to));
+  }
+
+  private void putAside(long unusedBytes, Supplier<Runnable> work) {
+    jobs.add(() -> jobs.add(work.get()));
+  }
+
+  /** Runs a job's work or its result, if there is any. */
+  private boolean runJob() {
+    Runnable job = jobs.poll();
+    if (job != null) {
+      job.run();
+    }
+    return job != null;
   }
 
   private void compareWithLists(int seed) {
@@ -108,6 +154,13 @@ class StoreHorizonTest {
     for (long epoch = 1; epoch < 200; epoch++) {
       String where = "seed %d, epoch %d".formatted(seed, epoch);
       List<List<Long>> before = List.copyOf(live);
+      if (random.nextInt(4) > 0) {
+        expect(column, epoch - 40);
+      }
+      for (int count = random.nextInt(12); count > 0; count--) {
+        tree.expiryReadAhead().advance(this::putAside);
+        runJob();
+      }
       if (random.nextInt(25) == 0) {
         horizon.moveTo(epoch, Cutoff.NONE);
         column = 1 + random.nextInt(2);

@@ -79,6 +79,21 @@ public final class Horizons {
     return windowsOf(table).roughHorizonFor(retention.horizon(nowMicros));
   }
 
+  /** About what the next step would make of a table's horizon. No answer may rest on it. */
+  public TableHorizon roughlyAfter(
+      RelationId table, TableOptions.Retention retention, long nowMicros, long limitMicros) {
+    long micros =
+        Math.max(
+            times.getOrDefault(table, Long.MIN_VALUE),
+            Math.min(limitMicros, roughTarget(table, retention, nowMicros)));
+    return new TableHorizon(
+        micros,
+        micros,
+        retention.micros(),
+        Math.max(micros, retention.horizon(nowMicros)),
+        Command.Horizon.NO_TIME);
+  }
+
   /** Whether a horizon lags so far that it is to move even if no row is due. */
   public boolean isStale(RelationId table, TableOptions.Retention retention, long nowMicros) {
     return times.getOrDefault(table, Long.MIN_VALUE)

@@ -10,6 +10,7 @@ import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
 import dev.dunlin.engine.lookup.PlanningCost;
+import dev.dunlin.engine.lookup.TableScan;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.Lookup;
@@ -25,9 +26,12 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.segment.DamagedSegmentError;
 import dev.dunlin.store.Probe;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -88,19 +92,25 @@ final class Answers {
       LongRead.Slices rows = backfilled(scanOf(fragments.getFirst()), ask.version());
       return new LongRead(ask, List.of(), fragments, List.of(rows), allowance);
     }
-    List<LongRead.Slices> inputs = new ArrayList<>(fragments.size());
-    long listingCost = 0;
-    for (Rel fragment : fragments) {
-      boolean mayLookUp = listingCost <= LISTING_COST_MAX;
-      inputs.add(input(fragment, mayLookUp, ask.version(), epochCatalog));
-      listingCost +=
-          mayLookUp && fragments.size() > 1 ? PlanningCost.of(fragment, LISTING_COST_MAX / 2) : 0;
-    }
     List<RelationId> origins =
         fragments.stream()
             .map(fragment -> epochCatalog.catalog().require(scanOf(fragment).relation()).origin())
             .toList();
-    return new LongRead(ask, origins, fragments, inputs, allowance);
+    List<LongRead.Slices> inputs = new ArrayList<>(fragments.size());
+    Map<RelationId, Optional<PinnedTable>> pinned = new HashMap<>();
+    try {
+      long listingCost = 0;
+      for (Rel fragment : fragments) {
+        boolean mayLookUp = listingCost <= LISTING_COST_MAX;
+        inputs.add(input(fragment, mayLookUp, ask.version(), epochCatalog, pinned));
+        listingCost +=
+            mayLookUp && fragments.size() > 1 ? PlanningCost.of(fragment, LISTING_COST_MAX / 2) : 0;
+      }
+      return new LongRead(ask, origins, fragments, inputs, allowance);
+    } catch (RuntimeException | DamagedSegmentError failure) {
+      inputs.forEach(LongRead.Slices::close);
+      throw failure;
+    }
   }
 
   /** For all questions but those for {@link #begin}. {@code rules} are of a finished epoch. */
@@ -159,14 +169,18 @@ final class Answers {
   }
 
   private LongRead.Slices input(
-      Rel fragment, boolean mayLookUp, long version, EpochCatalog epochCatalog) {
+      Rel fragment,
+      boolean mayLookUp,
+      long version,
+      EpochCatalog epochCatalog,
+      Map<RelationId, Optional<PinnedTable>> pinned) {
     Rel.Scan scan = scanOf(fragment);
     Optional<Probe> keys =
         mayLookUp
             ? Lookup.of(fragment, epochCatalog).map(lookup -> lookup.within(shard))
             : Optional.empty();
     if (keys.isEmpty() && canBeSliced(scan, epochCatalog)) {
-      return slices(scan, version, epochCatalog.catalog());
+      return slices(fragment, version, epochCatalog.catalog(), pinned);
     }
     if (keys.isPresent() && flow.isLive(scan.relation())) {
       requireKept(scan.relation(), version, epochCatalog.catalog());
@@ -181,6 +195,8 @@ final class Answers {
         return slicesOf(partitions.get());
       }
     }
+    // The read holds its version from now on, even if it has to wait for its turn.
+    requireKept(scan.relation(), version, epochCatalog.catalog());
     return rows -> {
       scan(scan, version, keys, epochCatalog.catalog(), rows);
       return false;
@@ -209,10 +225,12 @@ final class Answers {
     Rel.Scan relation =
         catalog.findByOrigin(question.relation()).orElseThrow(Violations::dropped).scan();
     if (canBeSliced(relation, epochCatalog)) {
-      LongRead.Slices before = slices(relation, question.after(), catalog);
-      LongRead.Slices after = slices(relation, version, catalog);
-      return List.of(Tagged.of(version, before.changesTo(after, relation.types())));
+      try (LongRead.Slices before = slices(relation, question.after(), catalog, new HashMap<>());
+          LongRead.Slices after = slices(relation, version, catalog, new HashMap<>())) {
+        return List.of(Tagged.of(version, before.changesTo(after, relation.types())));
+      }
     }
+    requireKept(relation.relation(), question.after(), catalog);
     List<Batch> both = new ArrayList<>(List.of(Batch.empty(relation.types())));
     scan(relation, question.after(), Optional.empty(), catalog, rows -> both.add(rows.negate()));
     scan(relation, version, Optional.empty(), catalog, both::add);
@@ -226,7 +244,6 @@ final class Answers {
       CatalogVersion catalog,
       Consumer<Batch> out) {
     RelationId relation = scan.relation();
-    requireKept(relation, version, catalog);
     if (catalog.isTable(relation)) {
       tables.scan(scan, version, keys, out);
     } else if (!flow.scan(relation, scan.types().size(), version, keys, out)) {
@@ -251,11 +268,21 @@ final class Answers {
             || flow.isSuspended(relation));
   }
 
-  private LongRead.Slices slices(Rel.Scan scan, long version, CatalogVersion catalog) {
+  /** {@code pinned} has the tables that the read's earlier fragments scan. */
+  private LongRead.Slices slices(
+      Rel fragment,
+      long version,
+      CatalogVersion catalog,
+      Map<RelationId, Optional<PinnedTable>> pinned) {
+    Rel.Scan scan = scanOf(fragment);
     requireKept(scan.relation(), version, catalog);
     if (catalog.isTable(scan.relation())) {
-      return tables.scanInSlices(scan, version);
+      return pinned
+          .computeIfAbsent(scan.relation(), table -> tables.pin(table, version))
+          .<LongRead.Slices>map(table -> table.slices(TableScan.of(fragment)))
+          .orElse(_ -> false);
     }
+
     return slicesOf(flow.scanInSlices(scan.relation(), scan.types().size(), version));
   }
 
@@ -271,35 +298,42 @@ final class Answers {
     if (version < forgottenBefore || !flow.isLive(view.relation())) {
       throw Violations.notKept();
     }
-    SlicedScan scan = flow.scanInSlices(view.relation(), view.types().size(), version);
-    return rows -> {
-      if (!flow.isLive(view.relation())) {
-        throw Violations.notKept();
-      }
-      scan.advance(rows);
-      return !scan.isDone();
-    };
+    return slicesOf(
+        flow.scanInSlices(view.relation(), view.types().size(), version),
+        () -> {
+          if (!flow.isLive(view.relation())) {
+            throw Violations.notKept();
+          }
+        });
   }
 
   /** Those of a past query version. */
   private LongRead.Slices lastRows(Rel.Scan past, long version, CatalogVersion catalog) {
     RelationId view = past.relation();
-    SlicedScan scan = flow.scanInSlices(view, past.types().size(), version);
-    return rows -> {
-      if (!flow.endsAt(view, version)) {
-        // A query that the switch has overtaken is bound again, and a subscriber tries again.
-        throw catalog.whyGone(view);
-      }
-      scan.advance(rows);
-      return !scan.isDone();
-    };
+    return slicesOf(
+        flow.scanInSlices(view, past.types().size(), version),
+        () -> {
+          if (!flow.endsAt(view, version)) {
+            // A query that the switch has overtaken is bound again, and a subscriber tries again.
+            throw catalog.whyGone(view);
+          }
+        });
   }
 
   private static LongRead.Slices slicesOf(SlicedScan view) {
-    return rows -> {
-      view.advance(rows);
-      return !view.isDone();
-    };
+    return slicesOf(view, () -> {});
+  }
+
+  /** {@code check} runs before each slice, and may throw an error for the client. */
+  private static LongRead.Slices slicesOf(SlicedScan view, Runnable check) {
+    return new PinnedSlices(
+        view.pins(),
+        false,
+        rows -> {
+          check.run();
+          view.advance(rows);
+          return !view.isDone();
+        });
   }
 
   private static Rel.Scan scanOf(Rel fragment) {

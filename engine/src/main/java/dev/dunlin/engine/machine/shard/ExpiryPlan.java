@@ -46,6 +46,11 @@ public record ExpiryPlan(
    */
   public record Step(long limit, boolean isDue, boolean isCrowded) {
     public static final Step HELD = new Step(Long.MIN_VALUE, false, false);
+
+    /** It goes nowhere yet, but epochs keep coming for it. */
+    Step held() {
+      return new Step(Long.MIN_VALUE, isDue, isCrowded);
+    }
   }
 
   /** A sweep that may have something to expire, once the clock has passed a time. */

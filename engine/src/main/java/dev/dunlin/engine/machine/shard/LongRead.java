@@ -14,17 +14,21 @@ import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Question;
 import dev.dunlin.engine.machine.protocol.Tagged;
 import dev.dunlin.operators.PiecewiseRun;
+import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.segment.PinnedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * A shard's part of a one-off query. The worker only scans, a slice at a time. The query runs over
- * each slice in the background, where it takes turns with other queries and can be canceled. So
- * epochs go on meanwhile, however slow it is. Its version is kept until it is done.
+ * A shard's part of a one-off query. It goes a slice at a time, in the background, where it takes
+ * turns with other queries and can be canceled. The worker only takes the slices of views, and
+ * answers what is brief. A scan has {@linkplain PinnedSlices pinned} its own rows, so neither
+ * epochs nor writes wait for it, however slow it is.
  */
 final class LongRead {
   /** A read of so few rows is tried on the worker first, which saves two changes of thread. */
@@ -35,15 +39,20 @@ final class LongRead {
 
   private static final int TURN_STEPS_MAX = 4;
 
+  private static final int BACKGROUND_SLICES_MAX = 16;
   private static final long BRIEF_NANOS = 2_000_000;
 
   /** A slice is longer than a few milliseconds only if it cannot be cut, as one partition. */
   private static final long SCAN_NANOS_MAX = 700_000_000;
 
   /** The rows of a table or view at the read's version. */
-  interface Slices {
+  interface Slices extends AutoCloseable {
     /** Gives the next slice, and says whether more are left. */
     boolean advance(Consumer<Batch> rows);
+
+    /** Any thread may call, also more than once, and during a slice that is not on the worker. */
+    @Override
+    default void close() {}
 
     /**
      * The rows of another version, less these. Both come in the order of their hashes, so most
@@ -87,10 +96,15 @@ final class LongRead {
 
   private final StatementMeter meter;
   private List<PiecewiseRun> runs;
-  private long scannedRows;
+  private long sliceCount;
   private long pieceRows;
   private long pieceBytes;
-  private int scanning;
+  private boolean hasChargedPins;
+  private volatile int scanning;
+
+  /** Whether the shard has forgotten its version, so that only it holds the pinned rows. */
+  private volatile boolean hasOutlivedVersion;
+
   private volatile boolean isCanceled;
 
   /** Whether a background thread has it. Till that is done, the worker may only cancel it. */
@@ -117,23 +131,33 @@ final class LongRead {
     runs = newRuns();
   }
 
-  /** Takes the next slice of rows, on the worker. Throws an error for the client. */
+  /**
+   * Takes the next slice of rows, on the worker, unless the background can. Throws an error for the
+   * client.
+   */
   void scan() {
+    sliceCount++;
     // A step may read many rows and give none, as while it sorts a partition.
     for (int step = 0;
         step < TURN_STEPS_MAX
             && !isScanned()
             && pieceRows <= BRIEF_ROWS_MAX
-            && pieceBytes <= SLICE_BYTES;
+            && pieceBytes <= SLICE_BYTES
+            && (!isDetached() || (sliceCount == 1 && isBrief(inputs.get(scanning))));
         step++) {
-      List<Batch> rows = new ArrayList<>();
-      boolean more =
-          meter
-              .stepWithin(SCAN_NANOS_MAX, () -> scanInto(rows))
-              .orElseThrow(LongRead::tooLongAtOnce);
-      pieces.add(new Piece(scanning, rows, !more));
-      scanning += more ? 0 : 1;
+      add(meter.stepWithin(SCAN_NANOS_MAX, this::nextPiece).orElseThrow(LongRead::tooLongAtOnce));
     }
+  }
+
+  /** The shard wants to forget the versions before this one. Says whether this read minds. */
+  boolean needsBefore(long version) {
+    if (ask.version() >= version) {
+      return false;
+    }
+    hasOutlivedVersion = true;
+    return !isCanceled
+        && !inputs.subList(scanning, inputs.size()).stream()
+            .allMatch(PinnedSlices.class::isInstance);
   }
 
   boolean isScanned() {
@@ -154,9 +178,18 @@ final class LongRead {
     return rows.isPresent();
   }
 
-  /** Runs the query over what has been scanned, on any thread. Throws an error for the client. */
+  /**
+   * Runs the query over what has been scanned, and over some more slices if it can take those, on
+   * any thread. Throws an error for the client.
+   */
   void evaluate() {
+    chargePins();
     give(meter.step(this::runPieces));
+    for (int slice = 0; slice < BACKGROUND_SLICES_MAX && isDetached() && !hasPart(); slice++) {
+      sliceCount++;
+      add(meter.step(this::nextPiece));
+      give(meter.step(this::runPieces));
+    }
   }
 
   /** Whether the rows so far should be sent on their own. */
@@ -175,9 +208,9 @@ final class LongRead {
     return part;
   }
 
-  /** A slice of the rows takes about a turn. */
+  /** A slice takes about a turn. */
   long turnsHad() {
-    return scannedRows / BRIEF_ROWS_MAX;
+    return Math.max(0, sliceCount - 1);
   }
 
   boolean isSmall() {
@@ -194,6 +227,45 @@ final class LongRead {
 
   void close() {
     meter.close();
+    inputs.forEach(Slices::close);
+  }
+
+  private boolean isDetached() {
+    return !isScanned() && inputs.get(scanning) instanceof PinnedSlices input && input.isDetached();
+  }
+
+  private static boolean isBrief(Slices input) {
+    return input instanceof PinnedSlices pinned && pinned.rowCount() <= BRIEF_ROWS_MAX;
+  }
+
+  private Piece nextPiece() {
+    List<Batch> rows = new ArrayList<>();
+    boolean hasMore = scanInto(rows);
+    return new Piece(scanning, rows, !hasMore);
+  }
+
+  private void add(Piece piece) {
+    pieces.add(piece);
+    if (piece.isLast()) {
+      endFragment(piece.fragment());
+    }
+  }
+
+  private void endFragment(int fragment) {
+    scanning = Math.max(scanning, fragment + 1);
+  }
+
+  private void chargePins() {
+    if (hasOutlivedVersion && !hasChargedPins) {
+      hasChargedPins = true;
+      meter.charge(
+          inputs.stream()
+              .flatMap(input ->
+                  input instanceof PinnedSlices pinned ? pinned.pins().stream() : Stream.empty())
+              .distinct()
+              .mapToLong(PinnedRows::heapBytes)
+              .sum());
+    }
   }
 
   /** A scan may bring a view's state up to date, so no expression in it is ever stopped. */
@@ -223,7 +295,7 @@ final class LongRead {
   private void hold(Batch batch) {
     long bytes = RowBytes.onHeap(batch);
     pieceRows += batch.size();
-    scannedRows += batch.size();
+
     pieceBytes += bytes;
     meter.charge(bytes);
     meter.check();
@@ -233,15 +305,26 @@ final class LongRead {
     slowWork.forEach(Runnable::run);
     slowWork.clear();
     List<Tagged> result = new ArrayList<>();
+    int ended = -1;
     for (Piece piece : pieces) {
+      if (piece.fragment() == ended) {
+        continue;
+      }
       PiecewiseRun run = runs.get(piece.fragment());
       Consumer<Batch> out = rows -> encode(piece.fragment(), rows, result);
       run.add((_, rows) -> piece.rows().forEach(rows), out);
-      if (piece.isLast()) {
+      if (piece.isLast() || (run.hasEnough() && mayEndEarly(inputs.get(piece.fragment())))) {
         run.finish(out);
+        ended = piece.fragment();
+        endFragment(ended);
       }
     }
     return result;
+  }
+
+  /** A small relation is read whole, so that a LIMIT gives the same rows of it every time. */
+  private static boolean mayEndEarly(Slices input) {
+    return input instanceof PinnedSlices pinned && pinned.rowCount() > SplitQuery.TIDY_ROWS_MAX;
   }
 
   /** Rows that share their texts may be far longer once encoded, so they are charged as they go. */

@@ -8,6 +8,7 @@ import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.segment.DamagedSegmentError;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -60,10 +61,10 @@ final class LongReads {
     }
   }
 
-  /** This version, or the oldest that a read still has to scan. */
+  /** This version, or the oldest that a read needs and has not pinned. */
   long oldestUnscanned(long version) {
     return reads.stream()
-        .filter(read -> !read.isScanned() && !read.isCanceled())
+        .filter(read -> read.needsBefore(version))
         .mapToLong(read -> read.ask.version())
         .reduce(version, Math::min);
   }
@@ -89,10 +90,10 @@ final class LongReads {
     }
   }
 
-  /** Fails the reads that have yet to scan a version before this one. */
+  /** Fails the reads that need a version before this one, and have not pinned it. */
   void failBefore(long version) {
     failAll(
-        read -> read.ask.version() < version && !read.isScanned(),
+        read -> read.needsBefore(version),
         () ->
             new SqlException(
                     SqlState.OUT_OF_MEMORY,
@@ -148,6 +149,10 @@ final class LongReads {
       turns.submit(() -> evaluated(read));
     } catch (RuntimeException failure) {
       turns.submit(() -> fail(read, failure));
+    } catch (DamagedSegmentError damage) {
+      turns.submit(() -> {
+        throw damage;
+      });
     }
   }
 

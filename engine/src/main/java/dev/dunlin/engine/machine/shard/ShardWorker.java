@@ -116,6 +116,7 @@ public final class ShardWorker {
   private final CacheWarmer warmer;
   private final CatchUp catchUp;
   private final Chores chores;
+  private final ExpiryPreparation expiryPreparation;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Questions questions;
@@ -171,6 +172,7 @@ public final class ShardWorker {
             settings,
             new LiveWork(),
             cut -> eventLoop.cut(shard.id(), cut));
+    expiryPreparation = new ExpiryPreparation(tables, flow, state.expiryReadAhead(), chores);
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new ChangeHistory(shard.id(), state);
     outputs = new Outputs(history);
@@ -314,6 +316,10 @@ public final class ShardWorker {
         openCuts.add(epoch);
       }
       Map<RelationId, Batch> changes = tables.close(epoch, epochCatalog.catalog());
+      tables.planExpiry(
+          epoch,
+          epochCatalog.catalog(),
+          next -> expiryPreparation.isReadyFor(next, epoch, epochCatalog));
       openEpoch = epoch + 1;
       changes.forEach((table, rows) ->
           outputs.add(
@@ -355,13 +361,14 @@ public final class ShardWorker {
   }
 
   /**
-   * Lets go of the versions below {@code readable}. A long read holds that back, until the rows
-   * that it keeps in memory near the {@link ShardAdmin#limitRecent limit}, where writes would have
-   * to wait.
+   * Lets go of the versions below {@code readable}. Scans have pinned their own rows. Lookups that
+   * wait for their turn and subscribers that catch up hold it back, until the shard's recent rows
+   * near the {@link ShardAdmin#limitRecent limit}, where writes would have to wait.
    */
   public void forget(long readable) {
     turns.submit(() -> {
-      if (state.memtableBytes() > admin.recentBytesMax() / 4 * 3) {
+      // Writes are refused by this same sum.
+      if (footprint.recentBytes() > admin.recentBytesMax() / 4 * 3) {
         questions.failReadsBefore(Math.min(readable, offeredCut));
       }
       footprint.flowed(flowed, flow.recentBytes());

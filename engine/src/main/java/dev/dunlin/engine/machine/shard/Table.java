@@ -17,6 +17,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.ExpiryReadAhead;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
@@ -41,6 +42,9 @@ final class Table {
   private static final int SAMPLED_PART = 32;
 
   private static final long NOT_DRAINING = Long.MAX_VALUE;
+
+  /** The stage that asks for the rows of a step may be this many steps behind. */
+  private static final int UNREAD_STEPS_MAX = 8;
 
   private final SegmentSettings settings;
   private final StoreHorizon horizon;
@@ -69,6 +73,9 @@ final class Table {
 
   /** For so long after the horizon, rows have passed the retention, and stay for short windows. */
   private long graceMicros;
+
+  /** How many steps its horizon has taken since anybody asked for the rows of one. */
+  private int unreadSteps;
 
   Table(Relation.Table declared, Level level, LsmTree state) {
     this.level = level;
@@ -206,9 +213,10 @@ final class Table {
       return;
     }
     requireNonNull(pace).stepped();
+    unreadSteps++;
     if (tombstones != null) {
       Tombstones graves = tombstones;
-      LongRead.Slices expired = rows.expiredIn(epoch);
+      LongRead.Slices expired = expiredIn(epoch);
       for (boolean more = true; more; ) {
         more =
             expired.advance(
@@ -216,6 +224,19 @@ final class Table {
       }
     }
     rows.removeFilled(epoch);
+  }
+
+  /** The rows that the horizon has passed in an unfinished epoch. */
+  LongRead.Slices expiredIn(long epoch) {
+    unreadSteps = horizon.risesIn(epoch) ? 0 : unreadSteps;
+    return rows.expiredIn(epoch);
+  }
+
+  /** Names the rows that a step to a time would pass, unless nobody seems to want those. */
+  void expectExpiry(long to, ExpiryReadAhead.Expectations expectations) {
+    if (sweep != null && unreadSteps <= UNREAD_STEPS_MAX) {
+      rows.expectExpiry(sweep.timeColumn(), to, expectations);
+    }
   }
 
   /** It has been dropped, and every epoch that had it has finished. */
@@ -396,6 +417,7 @@ final class Table {
 
   private void followRetention() {
     sweep = definition.options().retention().map(kept -> new Sweep(kept.column())).orElse(null);
+    unreadSteps = 0;
     pace = sweep == null ? null : new HorizonPace(sweep.timeColumn(), settings);
   }
 }

@@ -3,10 +3,11 @@ package dev.dunlin.engine.machine.shard;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
+import dev.dunlin.expr.value.Types;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.TableOptions;
 import dev.dunlin.segment.Cutoff;
+import dev.dunlin.segment.ExpiryReadAhead;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.RowCursor;
 import dev.dunlin.segment.RowSet;
@@ -69,9 +70,17 @@ final class TableRows {
             table
                 .options()
                 .retention()
-                .map(TableOptions.Retention::column)
-                .filter(column -> hasColumn(table, addedColumns, column))
-                .orElse(Layout.NO_TIME));
+                .map(kept ->
+                    hasColumn(table, addedColumns, kept.column()) ? kept.column() : Layout.NO_TIME)
+                .orElseGet(() -> likelyEventTime(table)));
+  }
+
+  /** Its bounds serve scans of recent rows, and a later retention. A wrong guess costs nothing. */
+  private static int likelyEventTime(Relation.Table table) {
+    return IntStream.range(0, AddedColumns.firstWidth(table))
+        .filter(column -> Types.isTimestamp(table.types().get(column)))
+        .findFirst()
+        .orElse(Layout.NO_TIME);
   }
 
   void add(long epoch, Batch changes) {
@@ -130,8 +139,18 @@ final class TableRows {
     }
   }
 
-  LongRead.Slices scanInSlices(long version) {
-    return inSlices(byAddedColumns.stream().map(rows -> rows.at(version)).toList());
+  PinnedTable pin(long version) {
+    return new PinnedTable(
+        table, byAddedColumns.stream().map(rows -> rows.at(version).pin()).toList());
+  }
+
+  /** Names the rows that {@link #expiredIn} will read if the horizon moves to a time. */
+  void expectExpiry(int column, long to, ExpiryReadAhead.Expectations expectations) {
+    for (RowSet rows : byAddedColumns) {
+      if (rows.layout().timeColumn() == column) {
+        expectations.expect(rows, column, horizon.latest().time(), to);
+      }
+    }
   }
 
   /** The rows that the horizon has passed in an epoch. */

@@ -14,6 +14,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.dataflow.TableHorizon;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.Horizons;
@@ -31,7 +32,8 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.plan.StaleWrites;
-import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.TableOptions;
+import dev.dunlin.segment.ExpiryReadAhead;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.store.Probe;
@@ -47,6 +49,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One shard's tables, with their clock, remembered outcomes and source positions. It follows the
@@ -276,12 +279,28 @@ final class Tables {
         publishWidth(table);
       }
     });
+    return changed;
+  }
+
+  /**
+   * Works out the {@link #expiryPlan} of an epoch that has just closed.
+   *
+   * @param isReady whether the shard could take the horizons to some times without a long read
+   */
+  void planExpiry(
+      long epoch, CatalogVersion catalog, Predicate<Map<RelationId, TableHorizon>> isReady) {
+    Map<RelationId, TableHorizon> next = new TreeMap<>();
     List<ExpiryPlan.Due> sweeps = new ArrayList<>();
     Map<RelationId, ExpiryPlan.Step> steps = new TreeMap<>();
     for (RelationId id : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
       ExpiryPlan.Step step =
           table(id, catalog).planExpiry(epoch, heardMicros, horizons, sweeps::add);
       steps.put(id, stagingTables.holdHorizonOf(id) ? ExpiryPlan.Step.HELD : step);
+      TableOptions.Retention retention = Horizons.retentionOf(id, catalog).orElseThrow();
+      next.put(id, horizons.roughlyAfter(id, retention, heardMicros, step.limit()));
+    }
+    if (!isReady.test(next)) {
+      steps.replaceAll((_, step) -> step.held());
     }
     expiryPlan =
         new ExpiryPlan(
@@ -292,7 +311,6 @@ final class Tables {
             deduplicationStore.earliestEpoch(),
             dates.dates(),
             lastToDate > dates.dates().lastEpoch());
-    return changed;
   }
 
   /**
@@ -364,25 +382,21 @@ final class Tables {
     }
   }
 
-  LongRead.Slices scanInSlices(Rel.Scan scan, long version) {
-    Table table = tables.get(scan.relation());
-    if (table == null) {
-      return _ -> false;
-    }
-    Relation.Table definition = table.definition();
-    LongRead.Slices slices = table.rows().scanInSlices(version);
-    return out -> {
-      if (!tables.containsKey(scan.relation())) {
-        throw Violations.dropped();
-      }
-      return slices.advance(rows -> out.accept(RowIds.asScanned(rows, definition, scan)));
-    };
+  /** Empty if the shard has never had a row of it. */
+  Optional<PinnedTable> pin(RelationId id, long version) {
+    return Optional.ofNullable(tables.get(id)).map(table -> table.rows().pin(version));
+  }
+
+  /** Names the tables' rows that steps to these horizons would pass. */
+  void expectExpiry(Map<RelationId, TableHorizon> next, ExpiryReadAhead.Expectations expectations) {
+    next.forEach(
+        (id, to) -> requireNonNull(tables.get(id)).expectExpiry(to.micros(), expectations));
   }
 
   /** The stored rows that a table's horizon has passed in an unfinished epoch. */
   LongRead.Slices expiredIn(RelationId id, long epoch) {
     Table table = tables.get(id);
-    return table == null ? _ -> false : table.rows().expiredIn(epoch);
+    return table == null ? _ -> false : table.expiredIn(epoch);
   }
 
   OptionalLong oldUses(List<WriteId> names, EpochCatalog rules) {

@@ -32,6 +32,7 @@ public final class Drive extends ForwardingDisk {
   private final Map<String, NavigableSet<Long>> badOffsets = new HashMap<>();
 
   private long syncCount;
+  private long readBytes;
   private long lagMicros;
   private long microsPerByte;
   private long unsyncedBytes;
@@ -88,6 +89,11 @@ public final class Drive extends ForwardingDisk {
     return syncCount;
   }
 
+  /** What its {@link Reader}s have given. */
+  long readBytes() {
+    return readBytes;
+  }
+
   public long syncedSize(String file) {
     return disk.syncedSize(file);
   }
@@ -134,6 +140,7 @@ public final class Drive extends ForwardingDisk {
           failedReads++;
           throw new UncheckedIOException(new IOException("Input/output error"));
         }
+        readBytes += length;
         return reader.read(offset, length);
       }
 

@@ -95,7 +95,9 @@ public final class NodeProcess {
       occupy(micros);
       super.execute(() -> {
         unreadMicros = micros;
+        workerReadBytes -= machine.checkpoints().readBytes();
         meters.during(task);
+        workerReadBytes += machine.checkpoints().readBytes();
         unreadMicros = 0;
       });
     }
@@ -128,6 +130,7 @@ public final class NodeProcess {
   private long linkBacklogBytes;
   private long workerLagMicros;
   private long workerTaskMicros;
+  private long workerReadBytes;
   private MeterHost meters =
       new MeterHost(MeterHost.current().statementMemory()) {
         @Override
@@ -211,6 +214,11 @@ public final class NodeProcess {
     Set<ShardId> taken = damagedShards;
     damagedShards = new TreeSet<>();
     return taken;
+  }
+
+  /** What its workers have read of checkpoint files. */
+  public long workerReadBytes() {
+    return workerReadBytes;
   }
 
   public Room room() {

@@ -1,0 +1,30 @@
+# History at its true size
+
+## The problem
+
+The target keeps 121 million payments on each shard, on nodes of one core and 4 GiB. The first run at that size, of `5a00cb2b`, held its steady load. But [one `SELECT`](bugs/long-read-stops-all-writes.md) got every payment refused, and so did [expiry](bugs/expiry-reads-whole-runs.md).
+The scaled [sixth hour](hour-six-benchmark.md) had hidden both, since its files and its expiring rows fit in memory. So the benchmark now has the scenario `true-size`, whose `--share` keeps the ratio of cache to payments.
+
+## Expiry
+
+A run is sorted by hash, and holds up to an eighth of the retention. A step wants about 4,300 of its 15 million rows. These options were argued, and only the last was built.
+
+| option | |
+|---|---|
+| Bound a slice by rows | With runs of a million rows, a changed card would read 121 blocks in place of 8, and a correction would ask as many filters |
+| Split only the oldest slice, by a merge | It writes every row once more, and a step would wait for each replica's own merges |
+| Cache an index from time to block | 4 B a row, but each step would read 4,300 scattered blocks |
+| Cache each run's next rows, encoded | A tenth of the memory. We wrote this first, and dropped it before it ran: a merge replaces the run while a step is already logged, and that step reads the new run whole. After a late retention, every run is merged |
+| **Cache each store's next rows, encoded** | One pass reads a pinned version, and later rows of those times are added as they come. Merges do not matter, and a step visits no run at all |
+
+A pass ends where a sample of the times says, not at a share of the run's bounds. So it needs no bounds, which a join's runs from before the retention lack, and uneven times do no harm.
+
+The shard must know what a step will read before its first step. Remembering what the last step asked for cannot tell that, so the operators say which stores they would read, by the same test that the step applies.
+
+A shard holds the horizon only while over 20 MB are unread. The step is the least of all shards' proposals, so if each of 267 shards held one in a hundred steps for a trifle, only 7% would be taken.
+
+## Long reads
+
+A scan holds the segments open, and copies the list of its own stores' recent batches. Those few megabytes count as the query's memory once the shard has forgotten the version.
+
+A `LIMIT` with no order ends early only on a shard with over 10,000 rows. Smaller relations still give their least rows, so that examples and tests read the same every time. On a large one, pages by `OFFSET` with no `ORDER BY` used to fit together by that accident, and no longer do.

@@ -1,0 +1,113 @@
+package dev.dunlin.segment;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reads a store's earliest rows from some time on, a few megabytes at a time. A sample of the times
+ * says where it ends, so the runs need no bounds, and the rows may be spread over time in any way.
+ * Any one thread at a time may use it.
+ */
+final class ExpiryPass {
+  /** One block in so many is sampled. */
+  private static final int SAMPLED_PART = 64;
+
+  private static final int SAMPLED_BLOCKS_MAX = 32;
+
+  /**
+   * The times that a pass covers.
+   *
+   * @param halfway about half of its rows are before this time
+   * @param isCrowd whether they have too many rows to hold. To read those from the runs then wastes
+   *     little
+   */
+  record Span(TimeRange times, long halfway, boolean isCrowd) {}
+
+  private record Sample(long time, double bytes) {}
+
+  private final SegmentSettings settings;
+  private Sources sources;
+  private int nextRun;
+  private int nextBlock;
+
+  /** {@code sources} are detached, and their times begin where the pass does. */
+  ExpiryPass(Sources sources, SegmentSettings settings) {
+    this.sources = sources;
+    this.settings = settings;
+  }
+
+  /** Chooses the times that have about so many bytes. They are of no use unless they get to one. */
+  Span plan(long needed, long bytes) {
+    long earliest = sources.times().earliest();
+    long halfway = needed;
+    long latest = needed;
+    double seenBytes = 0;
+    for (Sample sample : sample()) {
+      seenBytes += sample.bytes();
+      latest = seenBytes > (double) bytes ? sample.time() - 1 : Math.max(needed, sample.time());
+      halfway = 2 * seenBytes > (double) bytes ? halfway : sample.time();
+      if (seenBytes > (double) bytes) {
+        break;
+      }
+    }
+    TimeRange times = new TimeRange(earliest, Math.max(latest, needed));
+    sources = sources.within(times);
+    return new Span(times, Math.min(halfway, times.latest()), latest < needed);
+  }
+
+  boolean isDone() {
+    return nextRun > sources.runs().size();
+  }
+
+  /** Reads on, and gives the rows that it has found. */
+  Optional<RowsByTime> advance() {
+    Gathering found = new Gathering(sources.layout(), sources.times(), sources.cutoffs());
+    long readBytes = 0;
+    while (nextRun < sources.runs().size()
+        && readBytes < settings.memtableBytes() / 2
+        && found.rowCount() < settings.memtableRows()) {
+      Run run = sources.runs().get(nextRun);
+      // Blocks of wide rows are read one by one.
+      boolean areWide = run.info.length() / run.blockCount() > 2 * settings.blockBytes();
+      int end = Math.min(run.blockCount(), nextBlock + (areWide ? 1 : Page.BLOCKS));
+      run.read(nextBlock, end, block -> found.add(run, block, 0, block.rowCount));
+      readBytes += run.info.length() * (end - nextBlock) / run.blockCount();
+      nextBlock = end % run.blockCount();
+      nextRun += nextBlock == 0 ? 1 : 0;
+    }
+    if (nextRun == sources.runs().size()) {
+      nextRun++;
+      sources.recents().forEach(recent -> recent.forEachBatch(sources.version(), found::add));
+    }
+    return found.rowCount() == 0
+        ? Optional.empty()
+        : Optional.of(new RowsByTime(found, sources.layout(), settings));
+  }
+
+  /** Rows are in the order of their hashes, so any blocks are a fair sample of their run. */
+  private List<Sample> sample() {
+    List<Sample> samples = new ArrayList<>();
+    int column = sources.layout().timeColumn();
+    for (Run run : sources.runs()) {
+      int count = Math.clamp(run.blockCount() / SAMPLED_PART, 1, SAMPLED_BLOCKS_MAX);
+      for (long taken = 0; taken < count; taken++) {
+        int number = (int) (taken * run.blockCount() / count);
+        run.read(
+            number,
+            number + 1,
+            block -> {
+              long[] times = new long[block.rowCount];
+              block.copyTimes(column, 0, times.length, times);
+              for (long time : times) {
+                samples.add(new Sample(time, (double) run.info.length() / count / times.length));
+              }
+            });
+      }
+    }
+    samples.removeIf(sample -> !sources.times().holds(sample.time()));
+    samples.sort(Comparator.comparingLong(Sample::time));
+    return samples;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.dunlin.segment;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.procedures.ObjectProcedure;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Offload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Reads the rows that are about to expire from a tree's stores, on other threads, and keeps them as
+ * {@link ExpiringRows}. A step of a horizon then reads nothing from the files.
+ *
+ * <p>No answer rests on it: a step reads whatever is missing by itself. But that may take seconds,
+ * so a shard proposes no step while this {@link #isBehind}. The tree's thread uses it.
+ */
+public final class ExpiryReadAhead {
+  /** A step may read about as much by itself as this many memtables hold. */
+  private static final int UNREAD_MEMTABLES_MAX = 2;
+
+  /** A store is read this many times while its rows all leave, if memory allows. */
+  private static final int PASSES = 16;
+
+  /** Takes the rows that the next steps of the horizons will ask for. */
+  public interface Expectations {
+    /** A store's rows from one time of a column up to another. */
+    void expect(RowSet store, int column, long from, long to);
+  }
+
+  /**
+   * @param length that of the store's runs
+   * @param unreadBytes what a step would have to read of those
+   */
+  private record Expected(
+      RowSet store, ExpiringRows rows, TimeRange times, long length, long unreadBytes) {}
+
+  private final LsmTree tree;
+  private final PageCache cache;
+  private final List<Expected> expected = new ArrayList<>();
+  private LongObjectHashMap<ExpiringRows> byStore = new LongObjectHashMap<>();
+  private boolean isReading;
+
+  ExpiryReadAhead(LsmTree tree, PageCache cache) {
+    this.tree = tree;
+    this.cache = cache;
+  }
+
+  /** Replaces all earlier expectations, and lets go of the rows of the other stores. */
+  public void review(Consumer<Expectations> all) {
+    LongObjectHashMap<ExpiringRows> former = byStore;
+    byStore = new LongObjectHashMap<>();
+    expected.clear();
+    all.accept((store, column, from, to) -> {
+      // The least long stands for NULL.
+      long earliest = Math.max(Long.MIN_VALUE + 1, from);
+      TimeRange times = new TimeRange(earliest, Math.max(earliest + 1, to) - 1);
+      if (!byStore.containsKey(store.number())) {
+        expect(store.withTime(column), times, former);
+      }
+    });
+    former.values().forEach((ObjectProcedure<ExpiringRows>) ExpiringRows::clear);
+  }
+
+  /** Whether a step that is not expected could have much to read. */
+  public boolean hasLongFiles() {
+    return tree.filesLength() > unreadBytesMax();
+  }
+
+  /** Whether the next step would have to read much that is on its way. */
+  public boolean isBehind() {
+    return isReading && lacksMuch();
+  }
+
+  /**
+   * Has some more megabytes read, unless others still are. It goes on by itself only while the next
+   * step lacks rows, so a call in each epoch spreads the work.
+   */
+  public void advance(Offload offload) {
+    if (isReading) {
+      return;
+    }
+    Optional<Supplier<Runnable>> job = nextJob(true).or(() -> nextJob(false));
+    if (job.isPresent()) {
+      isReading = true;
+      offload.run(
+          tree.settings().memtableBytes(),
+          () -> {
+            Runnable result = DamagedSegmentError.deferring(job.get());
+            return () -> {
+              result.run();
+              isReading = false;
+              if (expected.stream().anyMatch(each -> each.rows().lacks(each.times()))) {
+                advance(offload);
+              }
+            };
+          });
+    }
+  }
+
+  void added(long store, long epoch, Batch rows) {
+    ExpiringRows cached = byStore.isEmpty() ? null : byStore.get(store);
+    if (cached != null) {
+      cached.add(epoch, rows);
+    }
+  }
+
+  /** See {@link ExpiringRows#within}. */
+  Optional<Sources> within(long store, int column, long version, TimeRange times) {
+    ExpiringRows cached = byStore.get(store);
+    return cached == null || cached.column() != column
+        ? Optional.empty()
+        : cached.within(version, times);
+  }
+
+  /** A store has lost rows in some other way than by a rising horizon. */
+  void forget(long store) {
+    ExpiringRows cached = byStore.get(store);
+    if (cached != null) {
+      cached.clear();
+    }
+  }
+
+  private void expect(RowSet store, TimeRange times, LongObjectHashMap<ExpiringRows> former) {
+    SavedRuns runs = tree.savedRuns(store.number());
+    int column = store.layout().timeColumn();
+    // A step can read a small store by itself, and far rows would only take memory.
+    if (runs.rowCount <= tree.settings().stepRows() || !isNear(runs.times(column), times)) {
+      return;
+    }
+    ExpiringRows known = former.get(store.number());
+    ExpiringRows rows =
+        known != null && known.column() == column
+            ? former.remove(store.number())
+            : new ExpiringRows(tree, cache, store.layout());
+    rows.expect(times);
+    byStore.put(store.number(), rows);
+    expected.add(
+        new Expected(store, rows, times, runs.length, runs.overlapping(column, times).length));
+  }
+
+  private static boolean isNear(TimeRange stored, TimeRange next) {
+    double passLength = ((double) stored.latest() - (double) stored.earliest()) / PASSES;
+    return (double) stored.earliest() - passLength / 2 <= (double) next.latest();
+  }
+
+  /** Of a store that lacks rows for the next step, or of one that does not. */
+  private Optional<Supplier<Runnable>> nextJob(boolean isLacking) {
+    double length = expected.stream().mapToDouble(Expected::length).sum();
+    double share =
+        Math.min(
+            1.0 / PASSES, (double) cache.expiringBytesMax() / ExpiringRows.STRETCHES_MAX / length);
+    for (Expected each : expected) {
+      if (each.rows().lacks(each.times()) == isLacking) {
+        Optional<Supplier<Runnable>> job =
+            each.rows()
+                .nextJob(each.store(), each.times(), (long) (share * (double) each.length()));
+        if (job.isPresent()) {
+          return job;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean lacksMuch() {
+    return expected.stream()
+            .filter(each -> each.rows().lacks(each.times()))
+            .mapToLong(Expected::unreadBytes)
+            .sum()
+        > unreadBytesMax();
+  }
+
+  private long unreadBytesMax() {
+    return UNREAD_MEMTABLES_MAX * tree.settings().memtableBytes();
+  }
+}
