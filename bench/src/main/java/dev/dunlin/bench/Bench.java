@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.analyst.Analyst;
 import dev.dunlin.bench.churn.Changer;
 import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.churn.ChurnFigures;
@@ -30,9 +31,15 @@ import java.util.function.LongSupplier;
  * @param findsRate whether the trial's rate is only where a search starts
  * @param probes whether to time single statements beside the load
  * @param trace where to write the times of each write
+ * @param tasks present in the true-size scenario
  */
 public record Bench(
-    Workload workload, Trial trial, boolean findsRate, boolean probes, Optional<Path> trace) {
+    Workload workload,
+    Trial trial,
+    boolean findsRate,
+    boolean probes,
+    Optional<Path> trace,
+    Optional<Analyst.Plan> tasks) {
   private static final int RAMP_STEPS = 4;
   private static final Duration ENDLESS = Duration.ofDays(1);
 
@@ -58,7 +65,7 @@ public record Bench(
       List<String> contacts,
       Rig rig,
       Optional<Churn> churn,
-      FaultSource faults,
+      FaultSource givenFaults,
       int coresMax,
       LongSupplier disk,
       Path scratch,
@@ -67,6 +74,9 @@ public record Bench(
     try (Testbed testbed = new Testbed(contacts, workload, rig, scratch, log)) {
       List<NodeInfo> nodes = testbed.nodes();
       testbed.prepare();
+      Optional<Analyst> analyst =
+          tasks.map(plan -> testbed.hireAnalyst(plan, trial.length(), givenFaults));
+      FaultSource faults = analyst.isPresent() ? analyst.get() : givenFaults;
       ramp(testbed, rig.ramp(), log);
       boolean isFirst = rig.crew().isFirst();
       Optional<Changer> changer =
@@ -113,6 +123,7 @@ public record Bench(
           changes,
           outages,
           byFault,
+          analyst.map(Analyst::outcomes).orElse(List.of()),
           diskBytesPeak,
           testbed.check());
     }
@@ -157,7 +168,7 @@ public record Bench(
             next.isProbe() ? "probing" : "offering",
             next.rate(),
             faults.setsLength()
-                ? "through the faults"
+                ? tasks.isPresent() ? "through the analyst's tasks" : "through the faults"
                 : "for %d s".formatted(Math.round((double) next.length().toMillis() / 1000)),
             (double) next.warmUp().toMillis() / 1000));
     // The hour-six scenario has its full length even if its faults end sooner.

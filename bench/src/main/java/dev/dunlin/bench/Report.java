@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.analyst.Analyst;
 import dev.dunlin.bench.check.CheckResult;
 import dev.dunlin.bench.churn.ChurnFigures;
 import dev.dunlin.bench.churn.Phase;
@@ -33,6 +34,7 @@ public record Report(
     Optional<ChurnFigures> churn,
     List<Outages.Outage> outages,
     List<FaultFigures> faults,
+    List<Analyst.Outcome> tasks,
     long diskBytesPeak,
     CheckResult check) {
   /** A rate counts as sustained only over so long. */
@@ -40,6 +42,7 @@ public record Report(
 
   public boolean passed() {
     return (figures.isSustained() || workload.scenario() == Scenario.FAULTS || !faults.isEmpty())
+        && trueSize().stream().allMatch(part -> part.passed(faults, limit))
         && check.isRight()
         && churn.stream().allMatch(changes -> changes.problems().isEmpty());
   }
@@ -85,6 +88,7 @@ public record Report(
     churn.ifPresent(changes -> lines.addAll(describe(changes)));
     outages.forEach(outage -> lines.add(describe(outage)));
     steadyState().ifPresent(part -> lines.addAll(part.lines()));
+    trueSize().ifPresent(part -> lines.addAll(part.lines()));
     lines.addAll(faultTable());
     lines.add(line("refused", "%.4f%%", 100 * figures.refusedShare()));
     lines.add(
@@ -166,6 +170,7 @@ public record Report(
     }
     churn.ifPresent(changes -> putChurn(root.putObject("churn"), changes));
     steadyState().ifPresent(part -> part.putInto(root.putObject("hour_six")));
+    trueSize().ifPresent(part -> part.putInto(root.putObject("true_size")));
     ArrayNode spells = root.putArray("outages");
     outages.forEach(outage -> putOutage(spells.addObject(), outage));
     ArrayNode events = root.putArray("faults");
@@ -194,6 +199,10 @@ public record Report(
             figures.steadyState().map(state -> new SteadyStateReport(model, state, diskBytesPeak)));
   }
 
+  private Optional<TrueSizeReport> trueSize() {
+    return workload.scale().trueSize().map(size -> new TrueSizeReport(size, tasks, diskBytesPeak));
+  }
+
   /** Nothing holds a node to its cores, so if it took more, those count. */
   private double eventsPerCore() {
     double coreSeconds = Math.max(figures.seconds() * cores, figures.cpuSeconds());
@@ -211,6 +220,8 @@ public record Report(
     }
     if (!workload.scale().isFull() && workload.scale().model().isPresent()) {
       caveats.add("a shorter retention than the model's 3 minutes, so its minutes are shorter too");
+    } else if (!workload.scale().isFull() && workload.scale().trueSize().isPresent()) {
+      caveats.add("only a share of the true size, whose files may fit in memory");
     } else if (!workload.scale().isFull()) {
       caveats.add(
           String.format(
@@ -279,7 +290,7 @@ public record Report(
     if (!faults.isEmpty()) {
       lines.add(
           line(
-              "worst faults, in ms",
+              trueSize().isPresent() ? "meanwhile, in ms" : "worst faults, in ms",
               format,
               "acked",
               "fresh",

@@ -29,15 +29,18 @@ record SteadyStateReport(Model model, SteadyState state, long diskBytesPeak) {
           line("CPU for an event", "%.2f times that of the second minute", state.cpuGrowth()));
     }
     if (diskBytesPeak > 0) {
-      lines.add(
-          line(
-              "peak of disk",
-              "%,d MiB, or %,d B for each of %,d kept payments",
-              diskBytesPeak >> 20,
-              diskBytesPeak / model.payments(),
-              model.payments()));
+      lines.add(diskLine(diskBytesPeak, model.payments()));
     }
     return lines;
+  }
+
+  static String diskLine(long bytes, long payments) {
+    return line(
+        "peak of disk",
+        "%,d MiB, or %,d B for each of %,d kept payments",
+        bytes >> 20,
+        bytes / payments,
+        payments);
   }
 
   void putInto(ObjectNode node) {

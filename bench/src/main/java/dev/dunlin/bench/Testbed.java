@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.analyst.Analyst;
 import dev.dunlin.bench.check.AnswerCheck;
 import dev.dunlin.bench.check.ChangeRecord;
 import dev.dunlin.bench.check.CheckResult;
@@ -10,6 +11,7 @@ import dev.dunlin.bench.check.QueryHistory;
 import dev.dunlin.bench.check.Replacement;
 import dev.dunlin.bench.churn.Changer;
 import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.load.Audience;
 import dev.dunlin.bench.load.Driver;
 import dev.dunlin.bench.load.Figures;
@@ -27,6 +29,7 @@ import dev.dunlin.bench.tollgate.Generator;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.Storms;
 import dev.dunlin.bench.tollgate.Table;
+import dev.dunlin.bench.tollgate.TrueSize;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.client.DunlinClient;
 import dev.dunlin.client.NodeInfo;
@@ -62,6 +65,7 @@ public final class Testbed implements AutoCloseable {
   private static final long SNAPSHOT_HISTORY_MAX = 20_000_000;
 
   private static final int SUBSCRIBING_THREADS = 32;
+  private static final Duration LOAD_RETENTION = Duration.ofDays(1);
 
   private final Workload workload;
   private final Crew crew;
@@ -80,6 +84,7 @@ public final class Testbed implements AutoCloseable {
   private final Sender sender;
   private final Driver driver;
   private Optional<Changer> changer = Optional.empty();
+  private Optional<Analyst> analyst = Optional.empty();
   private Optional<Kept> kept = Optional.empty();
 
   /** Creates the tables. {@code scratch} is an empty folder, which the caller removes. */
@@ -109,7 +114,7 @@ public final class Testbed implements AutoCloseable {
     try (DunlinClient client = DunlinClient.connect(addresses)) {
       if (crew.isFirst()) {
         Definitions.createTables(addresses.getFirst(), client);
-        workload.scale().retention().ifPresent(span -> Kept.begin(addresses.getFirst(), span));
+        retentionForLoad().ifPresent(span -> Kept.begin(addresses.getFirst(), span));
       }
       crew.meet();
       inputs = new InputRecord(scratch);
@@ -163,6 +168,14 @@ public final class Testbed implements AutoCloseable {
     return changer.get();
   }
 
+  /** Sets the retention by which the history's oldest payments fall due now. */
+  Analyst hireAnalyst(Analyst.Plan plan, Duration steady, FaultSource faults) {
+    Duration retention = TrueSize.RETENTION.plusSeconds(driver.historyAge().toSeconds());
+    Kept.begin(addresses.getFirst(), retention);
+    analyst = Optional.of(new Analyst(plan, steady, addresses.getLast(), retention, faults, log));
+    return analyst.get();
+  }
+
   Probes startProbes(Duration warmUp) {
     List<RelationInfo> views =
         workload.queries().subscribed().stream()
@@ -194,7 +207,7 @@ public final class Testbed implements AutoCloseable {
 
   /** After the last write, keeps the payments that are left from expiring before the check. */
   void endExpiry() throws InterruptedException {
-    Optional<Duration> retention = workload.scale().retention();
+    Optional<Duration> retention = analyst.map(Analyst::retention).or(workload.scale()::retention);
     if (retention.isPresent() && kept.isEmpty() && findFailure().isEmpty()) {
       long startNanos = System.nanoTime();
       String node = Census.addresses(sender.addresses()).getFirst();
@@ -225,7 +238,7 @@ public final class Testbed implements AutoCloseable {
             .toList();
     List<StandingQuery> added =
         crew.poolList(
-            changer.map(Changer::added).orElse(List.of()),
+            changer.map(Changer::added).or(() -> analyst.map(Analyst::views)).orElse(List.of()),
             StandingQuery::write,
             StandingQuery::read);
     List<StandingQuery> unfollowed =
@@ -304,6 +317,14 @@ public final class Testbed implements AutoCloseable {
     for (ChangeRecord record : changes) {
       record.close();
     }
+  }
+
+  /** The oldest payments of the true-size scenario are past its retention, and would be refused. */
+  private Optional<Duration> retentionForLoad() {
+    Optional<TrueSize> size = workload.scale().trueSize();
+    return size.isEmpty()
+        ? workload.scale().retention()
+        : size.filter(its -> !its.isRetentionLate()).map(_ -> LOAD_RETENTION);
   }
 
   private void subscribeAll() throws IOException, InterruptedException {

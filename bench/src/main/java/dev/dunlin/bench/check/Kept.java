@@ -119,7 +119,7 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
     return select.substring(from, to);
   }
 
-  private static Optional<LocalDateTime> horizon(Connection connection) throws SQLException {
+  public static Optional<LocalDateTime> horizon(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet row = statement.executeQuery("SELECT retention_horizon('payments')")) {
       return row.next()

@@ -56,6 +56,11 @@ public final class Driver {
     return trace;
   }
 
+  /** How long ago the history ends. */
+  public Duration historyAge() {
+    return Duration.of(nowMicros() - historyEndMicros, ChronoUnit.MICROS);
+  }
+
   public Generator newGenerator() {
     return new Generator(workload, historyEndMicros);
   }

@@ -5,6 +5,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Makes the rows of any range of slots, as a function of the seed and the stretches' times. It
@@ -41,6 +42,9 @@ public final class Generator {
   private static final long DRIFT_NANOS = Duration.ofMinutes(2).toNanos();
   private static final double FLEET_SHARE = 0.0002;
 
+  /** In true-size, so much of the history comes late, in place of its corrections. */
+  private static final double LATE_HISTORY_SHARE = 0.02;
+
   private static final long HISTORY_MICROS = Duration.ofHours(6).toNanos() / 1000;
   private static final Duration DELAY_MAX = Duration.ofSeconds(2);
 
@@ -51,6 +55,8 @@ public final class Generator {
   /** How old a payment may be when it is sent or revised. */
   private final long reachMicros;
 
+  private final long spanMicros;
+  private final Optional<Model> spread;
   private final long moveMicrosMax;
   private final long delayMicrosMax;
   private final Parties parties;
@@ -65,6 +71,8 @@ public final class Generator {
     this.historyEndMicros = historyEndMicros;
     scale = workload.scale();
     reachMicros = scale.reach().map(reach -> reach.toMillis() * 1000).orElse(Long.MAX_VALUE / 2);
+    spanMicros = scale.trueSize().map(size -> size.span().toNanos() / 1000).orElse(HISTORY_MICROS);
+    spread = scale.spread();
     delayMicrosMax = scale.shorten(DELAY_MAX).toNanos() / 1000;
     moveMicrosMax = scale.moveMax().toMillis() * 1000;
     parties = new Parties(workload.seed());
@@ -182,8 +190,10 @@ public final class Generator {
     long first = Math.max(scale.history(), slot - (long) (reachMicros / 1e6 * stretch.rate()));
     while (true) {
       if (scale.history() > 0 && (slot == scale.history() || inputs.nextBoolean())) {
-        drawHistory(inputs.nextLong(scale.history()));
-        return;
+        if (now - drawHistory(inputs.nextLong(scale.history())).timeMicros <= reachMicros) {
+          return;
+        }
+        continue;
       }
       long earlier = inputs.nextLong(first, slot);
       Kind kind = kind(earlierInputs, earlier);
@@ -202,7 +212,10 @@ public final class Generator {
     payment.card = isFleet ? 1 + slot / stride % Scale.FLEET_CARDS : ordinaryCard(dice);
     payment.merchant = usualMerchant(dice);
     payment.timeMicros =
-        historyEndMicros - (long) (HISTORY_MICROS * (1 - (double) slot / scale.history()));
+        historyEndMicros - (long) ((double) spanMicros * (1 - (double) slot / scale.history()));
+    if (scale.trueSize().isPresent() && dice.chance(LATE_HISTORY_SHARE)) {
+      payment.timeMicros -= dice.nextLong(1 + payment.timeMicros - (historyEndMicros - spanMicros));
+    }
     return drawRest(slot, dice);
   }
 
@@ -215,7 +228,7 @@ public final class Generator {
         switch (workload.scenario()) {
           case HOT_ROOT -> skewedMerchant(dice, planned);
           case DRIFT -> driftingMerchant(dice, planned);
-          case STEADY, STORM, CHURN, FAULTS, HOUR_SIX -> usualMerchant(dice);
+          case STEADY, STORM, CHURN, FAULTS, HOUR_SIX, TRUE_SIZE -> usualMerchant(dice);
         };
     payment.timeMicros =
         stretch.startMicros()
@@ -247,8 +260,8 @@ public final class Generator {
       return 1L + TOP_MERCHANT.draw(dice);
     }
     long place = OTHER_MERCHANT.draw(dice);
-    if (scale.model().isPresent()) {
-      place = scale.model().get().spreadMerchant(place, Scale.MERCHANTS - TOP_MERCHANTS);
+    if (spread.isPresent()) {
+      place = spread.get().spreadMerchant(place, Scale.MERCHANTS - TOP_MERCHANTS);
     }
     return TOP_MERCHANTS + 1 + place;
   }

@@ -9,13 +9,15 @@ import java.util.Optional;
  * @param fleetHistory the payments that each fleet card has among those
  * @param retention how long payments are kept
  * @param model present in the hour-six scenario
+ * @param trueSize present in the true-size scenario
  */
 public record Scale(
     long cards,
     long history,
     long fleetHistory,
     Optional<Duration> retention,
-    Optional<Model> model) {
+    Optional<Model> model,
+    Optional<TrueSize> trueSize) {
   public static final int MERCHANTS = 60_000;
 
   /** Cards 1 to 20 have so many payments that correcting one is a storm. */
@@ -30,6 +32,7 @@ public record Scale(
   public Scale {
     if (retention.isPresent()
         && model.isEmpty()
+        && trueSize.isEmpty()
         && (history > 0 || retention.get().compareTo(RETENTION_MIN) < 0)) {
       throw new IllegalArgumentException("a retention is at least a minute, and needs --history 0");
     }
@@ -46,7 +49,7 @@ public record Scale(
   }
 
   public Scale(long cards, long history, long fleetHistory) {
-    this(cards, history, fleetHistory, Optional.empty(), Optional.empty());
+    this(cards, history, fleetHistory, Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   /** In a short history the fleet cards have fewer payments, in proportion. */
@@ -56,11 +59,23 @@ public record Scale(
 
   /** The hour-six scenario starts with no payments. */
   public static Scale of(Model model, long cards) {
-    return new Scale(cards, 0, 0, Optional.of(model.sixHours()), Optional.of(model));
+    return new Scale(
+        cards, 0, 0, Optional.of(model.sixHours()), Optional.of(model), Optional.empty());
+  }
+
+  public static Scale of(TrueSize size) {
+    Scale usual = new Scale(size.model().cards(), size.payments());
+    return new Scale(
+        usual.cards,
+        usual.history,
+        usual.fleetHistory,
+        Optional.of(TrueSize.RETENTION),
+        Optional.empty(),
+        Optional.of(size));
   }
 
   public Scale keeping(Optional<Duration> payments) {
-    return new Scale(cards, history, fleetHistory, payments, model);
+    return new Scale(cards, history, fleetHistory, payments, model, trueSize);
   }
 
   /** The most that a revision changes a payment's time. */
@@ -79,6 +94,7 @@ public record Scale(
   public Optional<Duration> reach() {
     return model
         .map(Model::reach)
+        .or(() -> trueSize.map(_ -> TrueSize.REACH))
         .or(() -> retention.map(kept -> kept.multipliedBy(17).dividedBy(20)));
   }
 
@@ -89,10 +105,18 @@ public record Scale(
 
   /** The id of the card, and of the device, with this number. Both count from 1. */
   long cardId(long rank) {
-    return model.isPresent() ? Model.spreadCard(rank, cards) : rank;
+    return model.isPresent() || trueSize.isPresent() ? Model.spreadCard(rank, cards) : rank;
+  }
+
+  /** What says which of the customer's merchants are in use, unless all are. */
+  Optional<Model> spread() {
+    return model.or(() -> trueSize.map(TrueSize::model));
   }
 
   public boolean isFull() {
+    if (trueSize.isPresent()) {
+      return trueSize.get().share() == 1;
+    }
     return model
         .map(shrunk -> shrunk.sixHours().compareTo(Model.SIX_HOURS_DEFAULT) >= 0)
         .orElse(cards >= FULL.cards && history >= FULL.history);

@@ -21,7 +21,9 @@ public enum Scenario {
   FAULTS,
 
   /** The steady state, in which as many payments expire as arrive. See {@link Model}. */
-  HOUR_SIX;
+  HOUR_SIX,
+  /** The same with nothing shrunk, and an analyst at work. See {@link TrueSize}. */
+  TRUE_SIZE;
 
   public static Scenario named(String name) {
     for (Scenario scenario : values()) {
@@ -32,7 +34,7 @@ public enum Scenario {
     throw new IllegalArgumentException(
         "there is no scenario \""
             + name
-            + "\": choose steady, hot-root, drift, storm, churn, faults or hour-six");
+            + "\": choose steady, hot-root, drift, storm, churn, faults, hour-six or true-size");
   }
 
   public String label() {

@@ -15,6 +15,7 @@ import dev.dunlin.bench.tollgate.Model;
 import dev.dunlin.bench.tollgate.QuerySet;
 import dev.dunlin.bench.tollgate.Scale;
 import dev.dunlin.bench.tollgate.Scenario;
+import dev.dunlin.bench.tollgate.TrueSize;
 import dev.dunlin.bench.tollgate.Workload;
 import dev.dunlin.chaos.fault.Launcher;
 import dev.dunlin.chaos.fault.TimedFaults;
@@ -52,6 +53,7 @@ final class BenchCommand implements Callable<Integer> {
   private static final Duration WARM_UP_DEFAULT = Duration.ofSeconds(15);
   private static final Duration CHANGE_GAP_DEFAULT = Duration.ofSeconds(1);
   private static final int FULL_MINUTES_DEFAULT = 4;
+  private static final Duration TRUE_SIZE_LENGTH_DEFAULT = Duration.ofMinutes(20);
   private static final Duration HOUR_SIX_LIFETIMES = Duration.ofMinutes(1);
 
   @Spec CommandSpec spec;
@@ -59,7 +61,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--set",
       paramLabel = "core|full",
-      description = "The queries: 3 or 3,000. Default: core, or full with --count or in hour-six.")
+      description =
+          "The queries: 3 or 3,000. Default: core, or full with --count, in hour-six and in true-size.")
   @Nullable String set;
 
   @Option(
@@ -82,7 +85,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--scenario",
       paramLabel = "NAME",
-      description = "steady, hot-root, drift, storm, churn, faults or hour-six. Default: steady.")
+      description =
+          "steady, hot-root, drift, storm, churn, faults, hour-six or true-size. Default: steady.")
   String scenario = "steady";
 
   @Option(
@@ -124,7 +128,8 @@ final class BenchCommand implements Callable<Integer> {
       names = "--for",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "How long to measure. Default: 120s, or 4m in hour-six.")
+      description =
+          "How long to measure. Default: 120s, 4m in hour-six, and in true-size 20m before the tasks.")
   @Nullable Duration length;
 
   @Option(
@@ -198,6 +203,7 @@ final class BenchCommand implements Callable<Integer> {
 
   @Mixin RigOptions rigOptions;
   @Mixin FaultOptions faultOptions;
+  @Mixin TrueSizeOptions trueSizeOptions;
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -211,7 +217,8 @@ final class BenchCommand implements Callable<Integer> {
     Report report;
     try (Crew crew = rigOptions.gather(bench.terms());
         Scratch scratch = new Scratch(cluster.directory, this::log)) {
-      boolean hasFaults = plan.isPresent() || faultOptions.times != null;
+      boolean hasFaults =
+          plan.isPresent() || faultOptions.times != null || bench.tasks().isPresent();
       Rig rig = (hasFaults ? alone.expectingFaults() : alone).with(crew);
       report =
           connect == null
@@ -244,12 +251,16 @@ final class BenchCommand implements Callable<Integer> {
       cluster.keepChanges = requireNonNullElse(cluster.keepChanges, HOUR_SIX_LIFETIMES);
       cluster.rememberWrites = requireNonNullElse(cluster.rememberWrites, HOUR_SIX_LIFETIMES);
     }
+    boolean isTrueSize = scale.trueSize().isPresent();
+    if (isTrueSize) {
+      trueSizeOptions.shape(cluster);
+    }
     boolean isHeavy =
         isHourSix ? scale.isFull() : plan.isEmpty() && scale.cards() >= Scale.FULL.cards();
     int nodes = cluster.withDefaults().nodes();
     int cores = Runtime.getRuntime().availableProcessors();
-    // Only hour-six reports the disk, and listing the files of many nodes is work.
-    try (DiskWatch disk = isHourSix ? new DiskWatch(scratch.clusterFolder()) : null) {
+    // Only these two report the disk, and listing the files of many nodes is work.
+    try (DiskWatch disk = isHourSix || isTrueSize ? new DiskWatch(scratch.clusterFolder()) : null) {
       LongSupplier peak = disk == null ? () -> 0 : disk::peakBytes;
       if (plan.isPresent()) {
         Launcher launcher = scratch.launcher(cluster, plan.get().places(nodes), isHeavy);
@@ -283,6 +294,13 @@ final class BenchCommand implements Callable<Integer> {
 
   private Bench readOptions() throws IOException {
     Scenario chosen = Scenario.named(scenario);
+    if (chosen == Scenario.TRUE_SIZE) {
+      return readTrueSize();
+    }
+    if (trueSizeOptions.areGiven()) {
+      throw new IllegalArgumentException(
+          "--shards, --share, --tasks, --patience and --late-retention need --scenario true-size");
+    }
     if (rate == null && !findRate) {
       throw new IllegalArgumentException("give a --rate, or --find-rate");
     }
@@ -312,7 +330,8 @@ final class BenchCommand implements Callable<Integer> {
             chosen,
             scale.keeping(Optional.ofNullable(retention)),
             seed);
-    return new Bench(workload, trial, findRate, probe, Optional.ofNullable(trace));
+    return new Bench(
+        workload, trial, findRate, probe, Optional.ofNullable(trace), Optional.empty());
   }
 
   /** Its warm-up is the time in which the table fills. */
@@ -340,7 +359,31 @@ final class BenchCommand implements Callable<Integer> {
             false),
         false,
         probe,
-        Optional.ofNullable(trace));
+        Optional.ofNullable(trace),
+        Optional.empty());
+  }
+
+  private Bench readTrueSize() throws IOException {
+    if (findRate
+        || probe
+        || Stream.of(cards, history, fleetPayments, retention, changeGap)
+            .anyMatch(Objects::nonNull)) {
+      throw new IllegalArgumentException(
+          "true-size is sized by --shards and --share, and takes no --find-rate, --probe, --cards, --history, --fleet-payments, --retention or --change-every");
+    }
+    TrueSize size = trueSizeOptions.size();
+    return new Bench(
+        new Workload(readQueries("full"), Scenario.TRUE_SIZE, Scale.of(size), seed),
+        new Trial(
+            requireNonNullElse(rate, size.rate()),
+            requireNonNullElse(warmUp, WARM_UP_DEFAULT),
+            requireNonNullElse(length, TRUE_SIZE_LENGTH_DEFAULT),
+            limit,
+            false),
+        false,
+        false,
+        Optional.ofNullable(trace),
+        Optional.of(trueSizeOptions.plan()));
   }
 
   private Optional<Path> readNodeJars() {

@@ -13,14 +13,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The benchmark's options for the scenarios {@code faults} and {@code hour-six}. */
+/**
+ * The benchmark's options for the scenarios {@code faults}, {@code hour-six} and {@code true-size}.
+ */
 final class FaultOptions {
   @Option(
       names = "--faults",
       paramLabel = "KIND",
       split = ",",
       description =
-          "Some of kill, pause, cut, link, slow, disk, join, rolling, outage and grow. Default: all in faults, and none in hour-six.")
+          "Some of kill, pause, cut, link, slow, disk, join, rolling, outage and grow. Default: all in faults, and otherwise none.")
   @Nullable List<String> kinds;
 
   @Option(
@@ -49,12 +51,13 @@ final class FaultOptions {
    */
   Optional<TimedFaults.Plan> plan(Bench bench, boolean connects) {
     Optional<Model> model = bench.workload().scale().model();
+    boolean isSteadyState = model.isPresent() || bench.tasks().isPresent();
     boolean isWanted =
         bench.workload().scenario() == Scenario.FAULTS
-            || (model.isPresent() && (kinds != null || times != null));
+            || (isSteadyState && (kinds != null || times != null));
     if (!isWanted && (kinds != null || times != null)) {
       throw new IllegalArgumentException(
-          "--faults and --fault-times need --scenario faults or hour-six");
+          "--faults and --fault-times need --scenario faults, hour-six or true-size");
     }
     if (isWanted && (bench.findsRate() || bench.probes())) {
       throw new IllegalArgumentException("faults need a fixed --rate, and no --probe");
@@ -63,9 +66,10 @@ final class FaultOptions {
       throw new IllegalArgumentException(
           "with --connect, and only then, faults come from outside: give --fault-times in place of --faults");
     }
-    if (model.isPresent() && kinds != null && kinds.contains("grow")) {
+    if (isSteadyState && kinds != null && kinds.contains("grow")) {
       throw new IllegalArgumentException(
-          "hour-six keeps one rate, so it cannot have the fault grow");
+          bench.workload().scenario().label()
+              + " keeps one rate, so it cannot have the fault grow");
     }
     if (!isWanted || connects) {
       return Optional.empty();
