@@ -25,6 +25,8 @@ public final class Analyst implements FaultSource {
   private static final Duration REST = Duration.ofSeconds(3);
 
   /**
+   * What the analyst is to do.
+   *
    * @param patience after this long, a task has failed
    */
   public record Plan(List<Task> tasks, Duration patience) {}

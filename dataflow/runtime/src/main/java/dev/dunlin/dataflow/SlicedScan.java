@@ -23,13 +23,21 @@ public final class SlicedScan {
   /** Gives a few milliseconds' worth of rows, as {@link ShardFlow#scan} would. */
   public void advance(Consumer<Batch> rows) {
     isDone = isDone || !steps.advance(rows);
+    if (isDone) {
+      close();
+    }
+  }
+
+  /** Lets go of its stores. A scan that is done has. */
+  public void close() {
+    isDone = true;
+    pins.forEach(PinnedRows::close);
   }
 
   public boolean isDone() {
     return isDone;
   }
 
-  /** The reader must close them. */
   public List<PinnedRows> pins() {
     return pins;
   }

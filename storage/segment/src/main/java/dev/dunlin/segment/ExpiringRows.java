@@ -30,7 +30,7 @@ final class ExpiringRows {
 
   private static final class Stretch {
     final long version;
-    final long bytesMax;
+    long bytesMax;
     final List<RowsByTime> found = new ArrayList<>();
     final List<Added> added = new ArrayList<>();
 
@@ -47,9 +47,8 @@ final class ExpiringRows {
 
     @Nullable PinnedRows pinned;
 
-    Stretch(long version, long earliest, long bytesMax) {
+    Stretch(long version, long earliest) {
       this.version = version;
-      this.bytesMax = bytesMax;
       times = TimeRange.since(earliest);
     }
   }
@@ -103,21 +102,21 @@ final class ExpiringRows {
 
   /** Whether there is work to do before these times can be asked for. */
   boolean lacks(TimeRange times) {
-    return !covers(times) && (isReading() || stretches.size() < STRETCHES_MAX);
+    return !covers(times) && (isReading() || hasRoom(times));
   }
 
   /**
-   * The next step will ask for these times. A stage may still ask for those of an earlier step, so
-   * a stretch stays until its room is needed.
+   * The next step will ask for these times.
+   *
+   * @param passed no stage will ask for a time before it. One may still be at an earlier step
    */
-  void expect(TimeRange times) {
+  void expect(TimeRange times, long passed) {
     if (!stretches.isEmpty()
         && (times.earliest() < stretches.getFirst().times.earliest()
             || times.earliest() - 1 > stretches.getLast().times.latest())) {
       clear();
-    } else if (stretches.size() == STRETCHES_MAX
-        && stretches.getFirst().times.latest() < times.earliest()
-        && stretches.getLast().halfway <= times.latest()) {
+    }
+    while (stretches.size() > 1 && stretches.getFirst().times.latest() < passed) {
       letGo(stretches.removeFirst());
     }
   }
@@ -134,7 +133,7 @@ final class ExpiringRows {
       return Optional.of(reading(last, last.pass));
     }
     if (last != null
-        && (stretches.size() == STRETCHES_MAX
+        && (!hasRoom(times)
             || times.latest() < last.halfway
             || last.times.latest() == Long.MAX_VALUE)) {
       return Optional.empty();
@@ -146,9 +145,7 @@ final class ExpiringRows {
       clear();
       return Optional.empty();
     }
-    Stretch next =
-        new Stretch(
-            tree.lastEpoch(), earliest, OVERRUN_FACTOR * bytes + tree.settings().blockBytes());
+    Stretch next = new Stretch(tree.lastEpoch(), earliest);
     PinnedRows pinned = store.withTime(column()).latest().within(next.times).pin();
     ExpiryPass pass = new ExpiryPass(pinned.sources, tree.settings());
     next.pinned = pinned;
@@ -170,8 +167,10 @@ final class ExpiringRows {
         span -> {
           stretch.times = span.times();
           stretch.halfway = span.halfway();
+          stretch.bytesMax = OVERRUN_FACTOR * span.bytes() + tree.settings().blockBytes();
           stretch.isPlanned = true;
-          if (span.isCrowd()) {
+          if (span.bytes() > Math.max(bytes, tree.settings().memtableBytes())) {
+            // So many rows leave at once that to read them from the runs wastes little.
             letGo(stretch);
             return;
           }
@@ -201,6 +200,11 @@ final class ExpiringRows {
       Optional<T> result = pinned.whileOpen(read);
       return () -> result.filter(_ -> stretch.isHeld).ifPresent(take);
     };
+  }
+
+  private boolean hasRoom(TimeRange next) {
+    return stretches.stream().filter(one -> one.times.latest() >= next.earliest()).count()
+        < STRETCHES_MAX;
   }
 
   private boolean isReading() {

@@ -20,10 +20,9 @@ final class ExpiryPass {
    * The times that a pass covers.
    *
    * @param halfway about half of its rows are before this time
-   * @param isCrowd whether they have too many rows to hold. To read those from the runs then wastes
-   *     little
+   * @param bytes about what its rows take, or else the least that was planned
    */
-  record Span(TimeRange times, long halfway, boolean isCrowd) {}
+  record Span(TimeRange times, long halfway, long bytes) {}
 
   private record Sample(long time, double bytes) {}
 
@@ -38,23 +37,27 @@ final class ExpiryPass {
     this.settings = settings;
   }
 
-  /** Chooses the times that have about so many bytes. They are of no use unless they get to one. */
+  /** Chooses the times that have about so many bytes, or more if that is needed to get to one. */
   Span plan(long needed, long bytes) {
-    long earliest = sources.times().earliest();
     long halfway = needed;
     long latest = needed;
     double seenBytes = 0;
+    double neededBytes = 0;
     for (Sample sample : sample()) {
       seenBytes += sample.bytes();
-      latest = seenBytes > (double) bytes ? sample.time() - 1 : Math.max(needed, sample.time());
-      halfway = 2 * seenBytes > (double) bytes ? halfway : sample.time();
-      if (seenBytes > (double) bytes) {
+      if (sample.time() <= needed) {
+        neededBytes = seenBytes;
+      } else if (seenBytes > (double) bytes) {
+        latest = sample.time() - 1;
         break;
+      } else {
+        latest = sample.time();
       }
+      halfway = 2 * seenBytes > (double) bytes ? halfway : sample.time();
     }
-    TimeRange times = new TimeRange(earliest, Math.max(latest, needed));
+    TimeRange times = new TimeRange(sources.times().earliest(), latest);
     sources = sources.within(times);
-    return new Span(times, Math.min(halfway, times.latest()), latest < needed);
+    return new Span(times, Math.min(halfway, latest), Math.max(bytes, (long) neededBytes));
   }
 
   boolean isDone() {

@@ -48,8 +48,12 @@ public final class ExpiryReadAhead {
     this.cache = cache;
   }
 
-  /** Replaces all earlier expectations, and lets go of the rows of the other stores. */
-  public void review(Consumer<Expectations> all) {
+  /**
+   * Replaces all earlier expectations, and lets go of the rows of the other stores.
+   *
+   * @param finished nobody will ask for the rows of a step in this epoch, or in an earlier one
+   */
+  public void review(long finished, Consumer<Expectations> all) {
     LongObjectHashMap<ExpiringRows> former = byStore;
     byStore = new LongObjectHashMap<>();
     expected.clear();
@@ -58,7 +62,7 @@ public final class ExpiryReadAhead {
       long earliest = Math.max(Long.MIN_VALUE + 1, from);
       TimeRange times = new TimeRange(earliest, Math.max(earliest + 1, to) - 1);
       if (!byStore.containsKey(store.number())) {
-        expect(store.withTime(column), times, former);
+        expect(store.withTime(column), times, finished, former);
       }
     });
     former.values().forEach((ObjectProcedure<ExpiringRows>) ExpiringRows::clear);
@@ -123,7 +127,8 @@ public final class ExpiryReadAhead {
     }
   }
 
-  private void expect(RowSet store, TimeRange times, LongObjectHashMap<ExpiringRows> former) {
+  private void expect(
+      RowSet store, TimeRange times, long finished, LongObjectHashMap<ExpiringRows> former) {
     SavedRuns runs = tree.savedRuns(store.number());
     int column = store.layout().timeColumn();
     // A step can read a small store by itself, and far rows would only take memory.
@@ -135,7 +140,7 @@ public final class ExpiryReadAhead {
         known != null && known.column() == column
             ? former.remove(store.number())
             : new ExpiringRows(tree, cache, store.layout());
-    rows.expect(times);
+    rows.expect(times, store.cutoffAt(finished).time());
     byStore.put(store.number(), rows);
     expected.add(
         new Expected(store, rows, times, runs.length, runs.overlapping(column, times).length));

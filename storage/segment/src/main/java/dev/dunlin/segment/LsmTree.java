@@ -129,7 +129,7 @@ public final class LsmTree {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
-    expiryReadAhead.review(_ -> {});
+    expiryReadAhead.review(0, _ -> {});
     emptyStores.clear();
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
@@ -388,7 +388,7 @@ public final class LsmTree {
   public void close() {
     offered.forEach(manifest -> manifest.release().run());
     offered.clear();
-    expiryReadAhead.review(_ -> {});
+    expiryReadAhead.review(0, _ -> {});
     dropKeyFilters(_ -> true);
     files.switchTo(SegmentManifest.EMPTY);
   }

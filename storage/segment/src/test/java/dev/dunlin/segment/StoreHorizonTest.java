@@ -111,7 +111,7 @@ class StoreHorizonTest {
     horizon = tree.newHorizon();
 
     for (long epoch = 2, to = stepRows; to <= rowCount / 4; epoch++, to += stepRows) {
-      expect(1, to);
+      expect(epoch, 1, to);
       do {
         tree.expiryReadAhead().advance(this::putAside);
       } while (tree.expiryReadAhead().isBehind() && runJob());
@@ -129,9 +129,9 @@ class StoreHorizonTest {
     assertThat(readBytes[0]).isLessThan(20 * saved.length());
   }
 
-  private void expect(int column, long to) {
+  private void expect(long epoch, int column, long to) {
     tree.expiryReadAhead()
-        .review(next -> next.expect(open(column), column, horizon.latest().time(), to));
+        .review(epoch - 1, next -> next.expect(open(column), column, horizon.latest().time(), to));
   }
 
   private void putAside(long unusedBytes, Supplier<Runnable> work) {
@@ -155,7 +155,7 @@ class StoreHorizonTest {
       String where = "seed %d, epoch %d".formatted(seed, epoch);
       List<List<Long>> before = List.copyOf(live);
       if (random.nextInt(4) > 0) {
-        expect(column, epoch - 40);
+        expect(epoch, column, epoch - 40);
       }
       for (int count = random.nextInt(12); count > 0; count--) {
         tree.expiryReadAhead().advance(this::putAside);

@@ -2,11 +2,15 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.checkpoint.CheckpointSettings;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.NodeProcess;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -22,7 +26,7 @@ class LargeHistoryTest {
 
   private static final int WRITE_ROWS = 2_000;
 
-  private final Payments shop = new Payments(Settings.DEFAULT, 32 << 20);
+  private final Payments shop = new Payments(withoutPacks(), 32 << 20);
   private final Console console = shop.console;
   private final Instant start = console.cluster.calendar();
 
@@ -65,6 +69,34 @@ class LargeHistoryTest {
     assertThat(answer.join().rows().row(0)).containsExactly(20_000L);
   }
 
+  @Test
+  void scansLetGoOfTheirFiles() {
+    create("at TIMESTAMPTZ, seen TIMESTAMPTZ");
+    shop.view("kept", "SELECT id, memo FROM events WHERE id < 100");
+    load(0, 20_000);
+    Relation kept = shop.find("kept");
+    console.await(shop.database().subscribe(kept, OptionalLong.empty(), false, 0).next());
+    shop.define(
+        "CREATE OR REPLACE MATERIALIZED VIEW kept AS SELECT id, memo FROM events WHERE id < 200");
+    assertThat(shop.count("SELECT * FROM kept")).isEqualTo(200);
+    assertThat(shop.count("SELECT * FROM events LIMIT 2")).isEqualTo(2);
+    assertThat(console.outcome(console.startRead(shop.database(), "SELECT 1 / cur FROM events", 0)))
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
+    String first = console.cluster.machines().getFirst().checkpoints().list().getFirst();
+
+    // Enough checkpoints follow for a merge of the first ones.
+    for (int id = 20_000;
+        console.cluster.machines().getFirst().checkpoints().list().contains(first);
+        id += WRITE_ROWS) {
+      assertThat(id).isLessThan(4 * ROWS);
+      load(id, id + WRITE_ROWS);
+    }
+
+    console.awaitUntil(() ->
+        console.cluster.machines().stream()
+            .allMatch(machine -> machine.checkpoints().deletedOpenFiles().isEmpty()));
+  }
+
   /** The table's runs have bounds of the wrong column, and the join's have none. */
   @Test
   void noStepOfALateRetentionReadsTheHistoryOnAWorker() {
@@ -82,6 +114,27 @@ class LargeHistoryTest {
     console.awaitUntil(() -> shop.count("SELECT 1 FROM total WHERE n <= 72000") == 1);
     assertThat(sum(NodeProcess::workerReadBytes) - before).isLessThan(2 * whole);
     assertThat(shop.count("SELECT 1 FROM by_memo WHERE n BETWEEN 71000 AND 72000")).isOne();
+  }
+
+  /** Each delta gets a file of its own, which goes once it is merged. */
+  private static Settings withoutPacks() {
+    Settings usual = Settings.DEFAULT;
+    CheckpointSettings files = usual.checkpoints();
+    return new Settings(
+        usual.epochMillis(),
+        usual.checkpointMillis(),
+        usual.log(),
+        new CheckpointSettings(
+            files.pieceBytes(),
+            0,
+            files.packBytes(),
+            files.historyBytesPerSecond(),
+            files.cutsKept(),
+            files.merges(),
+            files.segments()),
+        usual.builds(),
+        usual.catalogSnapshotBytesMin(),
+        usual.lifetimes());
   }
 
   private void create(String times) {

@@ -36,7 +36,8 @@ final class ExpiryPreparation {
    *
    * @param next where the shard would take the horizon of each table that has a retention
    */
-  boolean isReadyFor(Map<RelationId, TableHorizon> next, long epoch, EpochCatalog rules) {
+  boolean isReadyFor(
+      Map<RelationId, TableHorizon> next, long epoch, long finished, EpochCatalog rules) {
     if (!flow.hasRetentionsOf(rules.plan())) {
       // The operators have yet to learn how their rows leave.
       nextReview = epoch;
@@ -45,10 +46,12 @@ final class ExpiryPreparation {
     if (epoch >= nextReview || !rules.horizons().equals(reviewed)) {
       nextReview = epoch + REVIEW_EPOCHS;
       reviewed = rules.horizons();
-      readAhead.review(expectations -> {
-        tables.expectExpiry(next, expectations);
-        flow.expectExpiry(reviewed.forViews(), next, expectations);
-      });
+      readAhead.review(
+          finished,
+          expectations -> {
+            tables.expectExpiry(next, expectations);
+            flow.expectExpiry(reviewed.forViews(), next, expectations);
+          });
     }
     readAhead.advance(offload);
     return !readAhead.isBehind();

@@ -319,7 +319,7 @@ public final class ShardWorker {
       tables.planExpiry(
           epoch,
           epochCatalog.catalog(),
-          next -> expiryPreparation.isReadyFor(next, epoch, epochCatalog));
+          next -> expiryPreparation.isReadyFor(next, epoch, finished, epochCatalog));
       openEpoch = epoch + 1;
       changes.forEach((table, rows) ->
           outputs.add(
@@ -385,6 +385,7 @@ public final class ShardWorker {
   public void abandon() {
     turns.abandon(() -> {
       questions.abandon();
+      switches.abandon();
       caches.close();
       state.close();
       warmer.close();

@@ -69,7 +69,7 @@ final class Switch {
       }
       return true;
     }
-    Scan scan = scans.removeFirst();
+    Scan scan = scans.getFirst();
     try {
       scan.slices().advance(rows -> own.add(scan.isOld() ? rows.negate() : rows));
     } catch (RuntimeException failure) {
@@ -78,6 +78,7 @@ final class Switch {
       giveUp();
       return true;
     }
+    scans.removeFirst();
     if (!scan.slices().isDone()) {
       scans.addLast(scan);
     }
@@ -132,8 +133,9 @@ final class Switch {
     }
   }
 
-  private void giveUp() {
+  void giveUp() {
     cannotSend = true;
+    scans.forEach(scan -> scan.slices().close());
     scans.clear();
     own.clear();
   }

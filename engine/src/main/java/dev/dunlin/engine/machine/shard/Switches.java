@@ -144,6 +144,13 @@ final class Switches {
     return switches.all;
   }
 
+  /**
+   * The shard takes no more turns, so nothing else would let go of what their scans have pinned.
+   */
+  void abandon() {
+    byEpoch.values().forEach(switches -> switches.all.forEach(Switch::giveUp));
+  }
+
   private List<Switch> in(long epoch) {
     OfEpoch switches = byEpoch.get(epoch);
     return switches == null ? List.of() : switches.all;

@@ -4,7 +4,9 @@ import dev.dunlin.core.disk.ForwardingDisk;
 import dev.dunlin.core.disk.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -31,6 +33,7 @@ public final class Drive extends ForwardingDisk {
   /** Of each file that has been opened. Its readers keep theirs after it is deleted. */
   private final Map<String, NavigableSet<Long>> badOffsets = new HashMap<>();
 
+  private final List<String> openFiles = new ArrayList<>();
   private long syncCount;
   private long readBytes;
   private long lagMicros;
@@ -94,6 +97,11 @@ public final class Drive extends ForwardingDisk {
     return readBytes;
   }
 
+  /** Those that are deleted, and would still take room on a real disk. */
+  public List<String> deletedOpenFiles() {
+    return openFiles.stream().filter(file -> !list().contains(file)).toList();
+  }
+
   public long syncedSize(String file) {
     return disk.syncedSize(file);
   }
@@ -132,6 +140,7 @@ public final class Drive extends ForwardingDisk {
   @Override
   public Reader open(String file) {
     Reader reader = disk.open(file);
+    openFiles.add(file);
     NavigableSet<Long> bad = badOffsetsOf(file);
     return new Reader() {
       @Override
@@ -158,6 +167,7 @@ public final class Drive extends ForwardingDisk {
 
       @Override
       public void close() {
+        openFiles.remove(file);
         reader.close();
       }
     };
@@ -203,6 +213,7 @@ public final class Drive extends ForwardingDisk {
 
   void mount(Executor processSyncs) {
     mount.syncs = processSyncs;
+    openFiles.clear();
   }
 
   void kill() {
