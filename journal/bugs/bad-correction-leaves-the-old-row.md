@@ -12,3 +12,5 @@ A delete with an unreadable key stalls if the table has a row. Other records wit
 **Test.** `CorrectionsTest.soDoesOneOfTheDefaultFormatWhereverItsKeyCanBeFound` and `soDoesADeleteWhoseKeyCannotBeRead`.
 
 **Cost.** Such sources now wait for an operator, and look up the keys of their bad records.
+
+**Since then.** `KeySearch` is gone, and a record's own key no longer counts under `json`: [a key that cannot be read stalls the source](correction-with-an-unreadable-key-is-passed.md).

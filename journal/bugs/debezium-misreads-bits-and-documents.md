@@ -13,4 +13,4 @@ The subscription's list of fitting types was not used, since it would refuse pai
 
 **Cost.** A checked source with such a column stops until that is left out or accepted.
 
-**Left.** An older source [shows as stalled, and reads on](upgrade-stops-a-source-with-a-widened-real.md): `older_source_changes_values`. To stop it [was tried, and undone](source-drops-offsets-and-digits-of-times.md#the-attempt-to-close-it).
+**Older sources.** In format 8, one from an earlier release [showed as stalled, and read on](upgrade-stops-a-source-with-a-widened-real.md). It now stops like a new one.

@@ -125,8 +125,11 @@ final class RejectedCorrections {
               "the record at offset %d of partition %d is bad, and the source is older than the option %s"
                   .formatted(record.offset(), record.partition(), rule.sqlName()))
           .withDetail(
-              "%s. It used to act as with extra_decimals = 'round' or partial = 'replace', which change values. Set that, or refuse such records with %s"
-                  .formatted(cause, Offsets.alterStatement(source, rule, "reject")));
+              "%s. To change values as the source used to, set that option to %s. To refuse such records, use %s"
+                  .formatted(
+                      cause,
+                      rule == Option.PARTIAL ? "replace" : "round",
+                      Offsets.alterStatement(source, rule, "reject")));
     }
     Map<Integer, Long> skip = new HashMap<>(skipped);
     skip.put(record.partition(), record.offset());
