@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -70,9 +71,9 @@ final class Format7Test {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWindowThatHasLeftStaysAway(boolean isInterrupted) throws Exception {
-    ReleasedFolders.unzip("format-7/left-window.zip", directory);
+  @CsvSource({"format-7/left-window.zip, false", "format-7/left-window.zip, true", "format-8/from-format-7.zip, false"})
+  void aWindowThatHasLeftStaysAway(String folders, boolean isInterrupted) throws Exception {
+    ReleasedFolders.unzip(folders, directory);
     try (FileChannel _ = ReleasedFolders.lockPorts("format-7-window");
         TestCluster cluster =
             ReleasedFolders.upgrade(directory, Address.loopbackRange(11_481, 3), isInterrupted);

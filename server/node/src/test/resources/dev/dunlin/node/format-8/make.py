@@ -36,6 +36,7 @@ from rig.kafka import Kafka  # noqa: E402
 from rig.postgres import Postgres  # noqa: E402
 
 PORT = 11501
+FORMAT_7_PORT = 11481
 WEBHOOK = f"http://127.0.0.1:{PORT + 5}/"
 OPTIONS = ("--shards-per-node", "3", "--remember-writes", "87600h", "--keep-changes", "87600h")
 SCHEMAS = ("saved", "logged")
@@ -156,8 +157,24 @@ def make_moved(launcher):
         save(HERE / "moved", cluster)
 
 
+def make_upgraded(launcher):
+    """Folders of format 7, whose logs now have this release's upgrade and rebuild too, with no checkpoint since."""
+    with cluster_of(launcher, FORMAT_7_PORT) as cluster:
+        shutil.unpack_archive(HERE.parent / "format-7" / "left-window.zip", cluster.folder)
+        for mark in cluster.folder.glob("node-?/original"):
+            mark.unlink()
+        cluster.is_ordered, cluster.options = True, (*OPTIONS, *NO_CHECKPOINTS)
+        cluster.start(0, 1, 2)
+        cluster.await_whole()
+        assert cluster.must("SELECT count FROM decades") == [(3,)]
+        kill_all(cluster)
+        save(HERE / "from-format-7", cluster)
+
+
 def main(launcher):
-    for name, make in {"every-kind": make_every_kind, "unfinished": make_unfinished, "moved": make_moved}.items():
+    makers = {"every-kind": make_every_kind, "unfinished": make_unfinished, "moved": make_moved}
+    makers["from-format-7"] = make_upgraded
+    for name, make in makers.items():
         if not (HERE / f"{name}.zip").exists():
             make(launcher)
 
