@@ -8,4 +8,4 @@
 
 **Why there is no fix.** The folder has no trace of the name, so nothing tells the repeat from a first try. A refusal would have to meet every new transaction of that shape too. This is by reasoning, and nothing was built.
 
-**Test.** `old_savepoint_drops_its_name` is expected to fail.
+**Test.** `stated/test_old_savepoint_drops_its_name.py`.

@@ -14,4 +14,4 @@ Found by a helper (a model) who listed the promises: K3 says "no gap". **It is o
 | Write the changes that are still kept before the snapshot | After a rename of the key they have its new form, and the consumer's other rows the old. Those versions would show rows twice |
 | Keep changes until every sink has them | A dead destination would fill the disks |
 
-**Test.** `copy_sink_skips_versions`, among the known issues.
+**Test.** `stated/test_copy_sink_skips_versions.py`. The promise K3 now names this case.

@@ -12,4 +12,4 @@ Sorting every read would refuse more. Rows with no key would also need a rank's 
 
 **What is left.** A fix needs a sort that can spill to disk.
 
-**Test.** `view_loses_the_order_of_a_series`, which is expected to fail.
+**Test.** `stated/test_view_loses_the_order_of_a_series.py`.

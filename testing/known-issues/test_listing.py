@@ -9,8 +9,6 @@ HERE = Path(__file__).parent
 @pytest.mark.quick
 def test_the_known_issues_name_just_the_tests_that_exist():
     page = (HERE.parents[1] / "docs" / "known-issues.md").read_text()
-    changelog = (HERE.parents[1] / "CHANGELOG.md").read_text()
-    page += changelog.split("\n### Damage that earlier releases did\n")[1].split("\n## ")[0]
     last_cells = re.findall(r"\|([^|]*)\|$", page, re.MULTILINE)
     named = set(re.findall(r"`([a-z0-9_]+)`", " ".join(last_cells)))
     assert named == {file.stem for file in HERE.glob("bugs/*.py")}

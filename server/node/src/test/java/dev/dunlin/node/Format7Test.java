@@ -71,7 +71,11 @@ final class Format7Test {
   }
 
   @ParameterizedTest
-  @CsvSource({"format-7/left-window.zip, false", "format-7/left-window.zip, true", "format-8/from-format-7.zip, false"})
+  @CsvSource({
+    "format-7/left-window.zip, false",
+    "format-7/left-window.zip, true",
+    "format-8/from-format-7.zip, false"
+  })
   void aWindowThatHasLeftStaysAway(String folders, boolean isInterrupted) throws Exception {
     ReleasedFolders.unzip(folders, directory);
     try (FileChannel _ = ReleasedFolders.lockPorts("format-7-window");

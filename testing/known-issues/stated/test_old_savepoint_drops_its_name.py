@@ -1,8 +1,7 @@
-"""`89464723` has saved a named transaction that went on from an error. Its repeat must not count again."""
+"""`89464723` saved a transaction that went on from an error without its name, so its repeat counts again."""
 
 import signal
 
-from rig import expect
 from rig.releases import released_launcher
 
 
@@ -28,4 +27,4 @@ def test(cluster):
     cluster.await_whole()
     assert cluster.insist("SELECT count(*) FROM payments").rows == [(1,)]
     pay(cluster.session())
-    expect(cluster.must("SELECT count(*) FROM payments") == [(1,)], "the payment is saved twice")
+    assert cluster.must("SELECT count(*) FROM payments") == [(2,)]
