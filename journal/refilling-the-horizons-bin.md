@@ -36,3 +36,17 @@ A join of plan version 9 therefore has just the horizon as its cutoff. Older one
 | **Keep the horizons beside each epoch of lasting records** | At most 50 bytes for each table with a retention, which count towards the next catalog snapshot |
 
 With the horizons left out of that replay, `ShortWindowsTest` fails after its cold start.
+
+## Measured
+
+Three pairs of short `hour-six` runs, each pair at the same time on the same four cores of a busy machine: 600 views, 3,000 events/s, a retention of 40 s, and a query change every 2 s. All six had right answers.
+
+| seed | events per CPU-second, `5a00cb2b` | with the fix | p99 from a revision in ms, `5a00cb2b` | with the fix |
+|---|---|---|---|---|
+| 7101 | 1,751 | 1,743 | 670 | 1,285 |
+| 7102 | 1,746 | 1,725 | 593 | 626 |
+| 7103 | 1,794 | 1,774 | 801 | 777 |
+
+CPU is about 1% higher in each pair, in a build that had other changes too. The first pair's p99 comes from one stretch of 13 s, whose cause was not looked for.
+At that rate the fixed cost of epochs dominates, and the runs did not count refills. So the cost of one at full scale is not measured. It should be that of any move of a join's side.
+The benchmark ends the retention before it compares, so only the tests check the oldest window.

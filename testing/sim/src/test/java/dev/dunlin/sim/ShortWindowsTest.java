@@ -270,7 +270,7 @@ class ShortWindowsTest {
   private List<Row> rows(String query) {
     String sql = withDays(query);
     List<Field> fields = ((Statement.Select) Console.bind(database, sql)).query().fields();
-    return Row.allOf(console.read(database, sql, true).rows(), Field.types(fields));
+    return Row.allOf(console.read(database, sql, false).rows(), Field.types(fields));
   }
 
   private void define(String sql) {
