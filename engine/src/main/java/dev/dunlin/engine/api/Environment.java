@@ -11,6 +11,7 @@ import dev.dunlin.segment.LsmTree;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -89,8 +90,14 @@ public record Environment(
    * @param checkpoints used on the checkpoint thread
    * @param cold for results and transactions that do not fit in memory
    * @param room what is left of the disk that they are on
+   * @param holdsExpiry whether nothing may expire yet, since they are a copy that may be old
    */
-  public record Disks(Disk roster, Disk log, Disk checkpoints, Scratch cold, Room room) {}
+  public record Disks(
+      Disk roster, Disk log, Disk checkpoints, Scratch cold, Room room, BooleanSupplier holdsExpiry) {
+    public Disks(Disk roster, Disk log, Disk checkpoints, Scratch cold, Room room) {
+      this(roster, log, checkpoints, cold, room, () -> false);
+    }
+  }
 
   /** Hears what the node's operator should know. */
   public interface Observer {

@@ -43,6 +43,9 @@ final class AcceptCopyCommand implements Callable<Integer> {
   @Option(names = "--force", description = "Even if the node had not been stopped in order.")
   private boolean force;
 
+  @Option(names = "--expire", description = RestoreCommand.EXPIRE_HELP)
+  private boolean expires;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Path> folders = folders(requireNonNull(directory));
@@ -51,8 +54,12 @@ final class AcceptCopyCommand implements Callable<Integer> {
     }
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
     for (Path folder : folders) {
-      FolderCopies.accept(folder, force);
+      FolderCopies.accept(folder, force, !expires);
       out.println(folder + " now counts as its node's own folder.");
+    }
+    if (!expires) {
+      out.println(
+          "Tables with a retention will keep their old rows until you run, for each: ALTER TABLE name SET (expiry_paused = 'false')");
     }
     return 0;
   }

@@ -17,6 +17,9 @@ import picocli.CommandLine.Spec;
     description = "Fill a new, empty cluster of any size from a backup.",
     footer = BackupOptions.S3_HELP)
 final class RestoreCommand implements Callable<Integer> {
+  static final String EXPIRE_HELP =
+      "Let rows that have passed their retention expire at once. Without it, expiry is paused.";
+
   @Spec private @Nullable CommandSpec spec;
   @Mixin private BackupOptions options = new BackupOptions();
 
@@ -27,10 +30,7 @@ final class RestoreCommand implements Callable<Integer> {
       description = "The backup's folder, or s3://bucket/prefix.")
   private String place = "";
 
-  @Option(
-      names = "--expire",
-      description =
-          "Let rows that have passed their retention expire at once. Without it, expiry is paused.")
+  @Option(names = "--expire", description = EXPIRE_HELP)
   private boolean expires;
 
   @Override

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -71,6 +73,37 @@ class CopiedFoldersTest {
     Run.dunlin("accept-copy", "--dir", directory, "--force").assertSuccess();
     cluster.restart();
     assertThat(sql(cluster, "SELECT 'ids ' || sum(id) FROM t")).contains("ids 1");
+  }
+
+  @Test
+  void copiesThatAreOlderThanARetentionKeepTheirRows() throws Exception {
+    LocalCluster cluster = Run.cluster(directory, 3);
+    String options = " (at TIMESTAMPTZ) WITH (event_time = 'at', retention = '5 seconds')";
+    sql(cluster, "CREATE TABLE t" + options);
+    // Whenever the nodes stop, some of these come due while they are down.
+    sql(cluster, "INSERT INTO t SELECT now() + i * INTERVAL '1 second' FROM generate_series(1, 300) i");
+    cluster.stop();
+    Instant stopped = Instant.now();
+    for (NodeProcess node : cluster.nodes()) {
+      copy(node);
+      putBack(node);
+    }
+    Thread.sleep(Duration.ofSeconds(7));
+    assertThat(Run.dunlin("accept-copy", "--dir", directory).assertSuccess()).contains("expiry_paused");
+    cluster.restart();
+
+    sql(cluster, "CREATE TABLE clock" + options + "; INSERT INTO clock VALUES (now() + INTERVAL '1 second')");
+    awaitNone(cluster, "clock");
+    String overdue = "t WHERE at < TIMESTAMPTZ '%s' + INTERVAL '1 second'".formatted(stopped);
+    assertThat(sql(cluster, "SELECT 'kept' FROM " + overdue)).contains("kept");
+    sql(cluster, "ALTER TABLE t SET (expiry_paused = 'false')");
+    awaitNone(cluster, overdue);
+  }
+
+  private static void awaitNone(LocalCluster cluster, String from) throws Exception {
+    while (sql(cluster, "SELECT 'kept' FROM " + from).contains("kept")) {
+      Thread.sleep(100);
+    }
   }
 
   /** So a cluster can move to other disks, one node after another, with no command. */

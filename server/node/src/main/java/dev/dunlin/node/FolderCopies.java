@@ -14,7 +14,8 @@ import java.util.Arrays;
  *
  * <p>The file {@code original} holds its own inode number and birth time, which no copy has. The
  * file {@code running} is there from a node's start until its orderly stop. The file {@code
- * accepted} is there from the acceptance of a copy until the webhooks know of it.
+ * accepted} is there from the acceptance of a copy until the cluster has logged it. It is empty
+ * unless expiry is to be paused then.
  */
 public final class FolderCopies {
   private static final String ORIGINAL = "original";
@@ -38,10 +39,10 @@ public final class FolderCopies {
    *
    * @param force even if its node was running when it was copied, or had crashed
    */
-  public static void accept(Path folder, boolean force) throws IOException, InterruptedException {
+  public static void accept(Path folder, boolean force, boolean pausesExpiry) throws IOException, InterruptedException {
     try (DataFolder _ = DataFolder.open(folder)) {
       check(folder, force);
-      DurableFiles.replace(folder.resolve(ACCEPTED), new byte[0]);
+      DurableFiles.replace(folder.resolve(ACCEPTED), (pausesExpiry ? "pause expiry\n" : "").getBytes(UTF_8));
       markOriginal(folder);
     }
   }
@@ -84,6 +85,10 @@ public final class FolderCopies {
 
   static boolean isNewlyAccepted(Path folder) {
     return Files.exists(folder.resolve(ACCEPTED));
+  }
+
+  static boolean isToPauseExpiry(Path folder) throws IOException {
+    return isNewlyAccepted(folder) && Files.size(folder.resolve(ACCEPTED)) > 0;
   }
 
   static void noteAcceptanceLogged(Path folder) throws IOException {

@@ -66,6 +66,9 @@ public final class RunningNode implements AutoCloseable {
   private final CountDownLatch left = new CountDownLatch(1);
   private Consumer<Runnable> askHandover = Runnable::run;
 
+  /** From the start of an accepted copy until the pause of its tables' expiry is logged. */
+  private volatile boolean holdsExpiry;
+
   private RunningNode(NodeOptions options, Consumer<Throwable> onFailure) {
     this.options = options;
     guard =
@@ -194,6 +197,7 @@ public final class RunningNode implements AutoCloseable {
     }
     FoundingOrder.useUp(options.directory());
     boolean isCopy = FolderCopies.noteStart(options.directory());
+    holdsExpiry = FolderCopies.isToPauseExpiry(options.directory());
     linkListener.introduceAs(() -> new Answer.Founded(newestRoster(identity)));
     LOG.log(
         Level.INFO,
@@ -269,11 +273,15 @@ public final class RunningNode implements AutoCloseable {
   private Duration logAcceptanceIfReady() {
     try {
       if (database().status().ready() && FolderCopies.isNewlyAccepted(options.directory())) {
+        if (holdsExpiry) {
+          CopiedExpiry.pause(database());
+          holdsExpiry = false;
+        }
         WebhookHistory.noteAcceptedCopies(database());
         FolderCopies.noteAcceptanceLogged(options.directory());
       }
     } catch (IOException | ExecutionException | SqlException e) {
-      LOG.log(Level.DEBUG, "could not tell the webhooks of the accepted copy yet", e);
+      LOG.log(Level.DEBUG, "could not log the acceptance of the copy yet", e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -307,7 +315,8 @@ public final class RunningNode implements AutoCloseable {
               keep(new FileDisk(folder.inputs(), eventLoop, guard)),
               keep(new FileDisk(folder.checkpoints(), checkpointThread, guard)),
               scratch,
-              space.room());
+              space.room(),
+() -> holdsExpiry);
     } finally {
       // Kept after the disks, so that they end before them.
       keep(checkpointThread);

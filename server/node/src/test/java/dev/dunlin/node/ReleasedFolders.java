@@ -72,7 +72,7 @@ final class ReleasedFolders {
     try (Stream<Path> folders = Files.list(directory)) {
       for (Path folder : folders.toList()) {
         if (FolderCopies.isCopy(folder)) {
-          FolderCopies.accept(folder, true);
+          FolderCopies.accept(folder, true, false);
         }
       }
     }

@@ -228,7 +228,7 @@ public final class TestCluster implements AutoCloseable {
   /** Has the stopped nodes go on from the copies that were put in their folders' places. */
   public void acceptCopies() throws IOException, InterruptedException {
     for (int node = 0; node < size(); node++) {
-      FolderCopies.accept(options(node).directory(), true);
+      FolderCopies.accept(options(node).directory(), true, false);
     }
   }
 

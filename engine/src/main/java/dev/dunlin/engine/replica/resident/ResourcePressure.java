@@ -87,7 +87,9 @@ public final class ResourcePressure {
 
   /** What more this node's shards may expire now. Writes stop earlier, so they cannot starve it. */
   public long diskBytesForExpiry() {
-    return diskRoomBytes / (RECENT_IN_ROOM / 2) - recentBytes;
+    return environment.disks().holdsExpiry().getAsBoolean()
+        ? 0
+        : diskRoomBytes / (RECENT_IN_ROOM / 2) - recentBytes;
   }
 
   /**
