@@ -32,5 +32,7 @@ They were stopped and started twice with no load, first with the same release an
 | payments | a restart of format 8 | the upgrade |
 |---|---|---|
 | 3 million | 6.6 s | 7.2 s |
+| 10 million | 10.8 s | 10.4 s |
 
-All 3,000 views were live at their first query version. Twelve, drawn by a hash of their names, had the same rows as before, and equalled their queries after thousands of corrections and deletes.
+All 3,000 views were live at their first query version. Twelve, drawn by a hash of their names, had the same rows as before.
+In the smaller run they also equalled their queries after thousands of corrections and deletes. In the larger, a query was too large to run once, so that check did not end. Twenty million payments were not tried.

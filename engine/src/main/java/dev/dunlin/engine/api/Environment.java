@@ -93,7 +93,12 @@ public record Environment(
    * @param holdsExpiry whether nothing may expire yet, since they are a copy that may be old
    */
   public record Disks(
-      Disk roster, Disk log, Disk checkpoints, Scratch cold, Room room, BooleanSupplier holdsExpiry) {
+      Disk roster,
+      Disk log,
+      Disk checkpoints,
+      Scratch cold,
+      Room room,
+      BooleanSupplier holdsExpiry) {
     public Disks(Disk roster, Disk log, Disk checkpoints, Scratch cold, Room room) {
       this(roster, log, checkpoints, cold, room, () -> false);
     }

@@ -81,7 +81,9 @@ class CopiedFoldersTest {
     String options = " (at TIMESTAMPTZ) WITH (event_time = 'at', retention = '5 seconds')";
     sql(cluster, "CREATE TABLE t" + options);
     // Whenever the nodes stop, some of these come due while they are down.
-    sql(cluster, "INSERT INTO t SELECT now() + i * INTERVAL '1 second' FROM generate_series(1, 300) i");
+    sql(
+        cluster,
+        "INSERT INTO t SELECT now() + i * INTERVAL '1 second' FROM generate_series(1, 300) i");
     cluster.stop();
     Instant stopped = Instant.now();
     for (NodeProcess node : cluster.nodes()) {
@@ -89,10 +91,15 @@ class CopiedFoldersTest {
       putBack(node);
     }
     Thread.sleep(Duration.ofSeconds(7));
-    assertThat(Run.dunlin("accept-copy", "--dir", directory).assertSuccess()).contains("expiry_paused");
+    assertThat(Run.dunlin("accept-copy", "--dir", directory).assertSuccess())
+        .contains("expiry_paused");
     cluster.restart();
 
-    sql(cluster, "CREATE TABLE clock" + options + "; INSERT INTO clock VALUES (now() + INTERVAL '1 second')");
+    sql(
+        cluster,
+        "CREATE TABLE clock"
+            + options
+            + "; INSERT INTO clock VALUES (now() + INTERVAL '1 second')");
     awaitNone(cluster, "clock");
     String overdue = "t WHERE at < TIMESTAMPTZ '%s' + INTERVAL '1 second'".formatted(stopped);
     assertThat(sql(cluster, "SELECT 'kept' FROM " + overdue)).contains("kept");

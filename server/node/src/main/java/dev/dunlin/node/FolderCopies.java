@@ -39,10 +39,12 @@ public final class FolderCopies {
    *
    * @param force even if its node was running when it was copied, or had crashed
    */
-  public static void accept(Path folder, boolean force, boolean pausesExpiry) throws IOException, InterruptedException {
+  public static void accept(Path folder, boolean force, boolean pausesExpiry)
+      throws IOException, InterruptedException {
     try (DataFolder _ = DataFolder.open(folder)) {
       check(folder, force);
-      DurableFiles.replace(folder.resolve(ACCEPTED), (pausesExpiry ? "pause expiry\n" : "").getBytes(UTF_8));
+      DurableFiles.replace(
+          folder.resolve(ACCEPTED), (pausesExpiry ? "pause expiry\n" : "").getBytes(UTF_8));
       markOriginal(folder);
     }
   }

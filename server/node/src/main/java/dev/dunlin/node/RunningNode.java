@@ -316,7 +316,7 @@ public final class RunningNode implements AutoCloseable {
               keep(new FileDisk(folder.checkpoints(), checkpointThread, guard)),
               scratch,
               space.room(),
-() -> holdsExpiry);
+              () -> holdsExpiry);
     } finally {
       // Kept after the disks, so that they end before them.
       keep(checkpointThread);

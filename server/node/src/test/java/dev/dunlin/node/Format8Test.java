@@ -126,6 +126,23 @@ final class Format8Test {
         });
   }
 
+  /** A rebuild binds the view's text again, and gives it today's plan version. */
+  @Test
+  void aSubscriberCrossesTheFirstRebuildOfAKeptView() throws Exception {
+    upgrade(
+        "every-kind",
+        false,
+        (_, sql) -> {
+          sql.execute("BEGIN; DECLARE c CURSOR FOR SUBSCRIBE saved.daily; FETCH 1 FROM c; COMMIT");
+          List<String> before = rows(sql, "SELECT _version, * FROM saved.daily");
+          sql.execute("ALTER TABLE saved.payments RESET (retention)");
+          sql.execute("DELETE FROM saved.payments WHERE id % 3 = 0");
+          assertThat(rows(sql, "SELECT DISTINCT _query_version > 1 FROM saved.daily"))
+              .containsExactly("t");
+          checkResume(sql, "saved.daily", before);
+        });
+  }
+
   @Test
   void itsBackupRestoresWhole() throws Exception {
     Path backup = directory.resolve("backup");
