@@ -1,5 +1,10 @@
 package dev.dunlin.engine.machine.catalog;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.dunlin.plan.Numbering;
+import dev.dunlin.core.WireWriter;
+import dev.dunlin.core.WireReader;
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.RelationId;
@@ -67,6 +72,27 @@ class CatalogVersionTest {
 
     assertThat(Restores.relationsAt(Level.V8, saved)).containsExactly(third);
     assertThat(Restores.relationsAt(Level.V7, saved)).containsExactly(second, third);
+  }
+
+  @Test
+  void aViewThatGaveWayToOtherColumnsOutlastsASnapshotFromLevel9On() {
+    Relation.View first = view(1, "alerts");
+    Relation.View keyed =
+        new Relation.View(
+                new RelationId(2), "alerts", first.fields(), Optional.of(List.of()), first.text(), first.query())
+            .succeeding(first);
+    Function<Level, CatalogVersion> restarted =
+        level -> {
+          CatalogVersion before = CatalogVersion.EMPTY.with(level).with(first, 1);
+          CatalogVersion after = before.with(keyed, 5).rememberingNamesOf(before, 5);
+          return CatalogVersion.read(
+              new WireReader(WireWriter.encode(after::write)), level, Numbering.PLAIN);
+        };
+
+    assertThat(restarted.apply(Level.V9).asOf(keyed, 4)).isEqualTo(first);
+    assertThat(restarted.apply(Level.V9).asOf(keyed, 5)).isEqualTo(keyed);
+    assertThatThrownBy(() -> restarted.apply(Level.V8).asOf(keyed, 4))
+        .hasMessageContaining("no longer kept");
   }
 
   private static Relation.View view(int number, String name) {
