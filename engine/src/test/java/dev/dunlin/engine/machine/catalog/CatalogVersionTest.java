@@ -1,14 +1,13 @@
 package dev.dunlin.engine.machine.catalog;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.dunlin.plan.Numbering;
-import dev.dunlin.core.WireWriter;
-import dev.dunlin.core.WireReader;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SavedCatalog;
@@ -17,6 +16,7 @@ import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class CatalogVersionTest {
@@ -79,7 +79,12 @@ class CatalogVersionTest {
     Relation.View first = view(1, "alerts");
     Relation.View keyed =
         new Relation.View(
-                new RelationId(2), "alerts", first.fields(), Optional.of(List.of()), first.text(), first.query())
+                new RelationId(2),
+                "alerts",
+                first.fields(),
+                Optional.of(List.of()),
+                first.text(),
+                first.query())
             .succeeding(first);
     Function<Level, CatalogVersion> restarted =
         level -> {

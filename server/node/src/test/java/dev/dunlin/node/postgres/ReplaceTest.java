@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,8 +131,14 @@ class ReplaceTest {
                 }
               })
           .hasMessage(told);
-      assertThat(error(() -> line(copy(third, "spend AFTER " + before))).getMessage())
-          .isEqualTo(told);
+      ThrowingCallable resumed =
+          () -> {
+            CopyOut late = copy(third, "spend AFTER " + before);
+            while (true) {
+              assertThat(line(late)).contains("|1|progress|");
+            }
+          };
+      assertThat(error(resumed).getMessage()).isEqualTo(told);
       try (Subscriber again = client.subscribe("spend")) {
         assertThat(again.relation().fields()).hasSize(3);
         assertThat(again.next().queryVersion()).isEqualTo(2);
