@@ -50,6 +50,10 @@ public final class JsonEndpoint implements AutoCloseable {
   }
 
   private static final int ANSWER_BYTES_MAX = 1 << 20;
+
+  /** The JDK's client tells of an answer past that limit only by this text. */
+  private static final String TOO_LONG = "body exceeds capacity: " + ANSWER_BYTES_MAX;
+
   private static final int ANSWER_SECONDS = 10;
   private static final int PORT_MAX = 65_535;
 
@@ -107,6 +111,8 @@ public final class JsonEndpoint implements AutoCloseable {
       case CompletionException _, ExecutionException _ when failure.getCause() != null ->
           withoutAnswer(failure.getCause());
       case SocketException _, SSLHandshakeException _, HttpTimeoutException _ -> failure.toString();
+      case IOException _ when TOO_LONG.equals(failure.getMessage()) ->
+          "its answer exceeds %,d bytes".formatted(ANSWER_BYTES_MAX);
       default ->
           "the connection ended with no valid HTTP answer (%s)"
               .formatted(failure.getClass().getSimpleName());
