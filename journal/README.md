@@ -14,6 +14,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [input-log](input-log.md) | The log that keeps each write on three disks | |
 | [levels-and-upgrades](levels-and-upgrades.md) | How today's code replays the commands of earlier releases | |
 | [node-runtime](node-runtime.md) | A node's garbage collector and threads | |
+| [upgrades-keep-views](upgrades-keep-views.md) | Why format 9 reads format 8's stores and rebuilds nothing | |
+| [what-the-redesigns-agree-on](what-the-redesigns-agree-on.md) | The rules that runners, new stores and scans share, and the stages for 800 nodes | |
 
 ## Membership and placement
 
@@ -88,6 +90,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [cost-of-storing](cost-of-storing.md) | Where the CPU time and the disk of stored rows go, and the goals that it missed | |
 | [remembered-outcomes](remembered-outcomes.md) | Remembering a write in a few bytes, where each has one row for a shard | |
 | [beyond-memory](beyond-memory.md) | State of several times the memory, and the goal that it missed | |
+| [true-size](true-size.md) | Long reads and expiry over six hours of history | |
 
 ## Retention and time
 
@@ -99,6 +102,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [cause-of-changes](cause-of-changes.md) | Telling subscribers whether a write or expiry caused a change | |
 | [now-in-views](now-in-views.md) | Materialized views that read `now()` | |
 | [windows-outlast-the-retention](windows-outlast-the-retention.md) | Keeping rows until their short windows have ended | |
+| [refilling-the-horizons-bin](refilling-the-horizons-bin.md) | How a pre-aggregated join serves a new, longer window | |
+| [views-wait-for-a-confirmed-time](views-wait-for-a-confirmed-time.md) | Why a doubtful time of views is an outage, and not a suspension | |
 
 ## Writes and transactions
 
@@ -116,6 +121,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [whole-posts](whole-posts.md) | Saving the rows of a `POST` as one commit | |
 | [definitions-in-transactions](definitions-in-transactions.md) | Rolling back `CREATE`, `DROP` and `GRANT` | Its commit in steps, by [failed-commit-keeps-earlier-steps](bugs/failed-commit-keeps-earlier-steps.md) |
 | [guarded-commits](guarded-commits.md) | Commits that drop what they have copied, beside other writers | |
+| [old-retries](old-retries.md) | Retries and clients of old releases get a refusal | |
 
 ## SQL
 
@@ -199,6 +205,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [avro-and-registries](avro-and-registries.md) | Avro by way of JSON, a stall for a missing schema, and the keys of an Avro sink | |
 | [postgresql-subscriptions](postgresql-subscriptions.md) | Following PostgreSQL by logical replication, with its transactions whole | |
 | [debezium-whole-transactions](debezium-whole-transactions.md) | Finding where Debezium's transactions end | |
+| [sink-targets](sink-targets.md) | Why a sink refuses views, rules and foreign keys with actions | |
+| [debezium-refusals](debezium-refusals.md) | One source and one upstream table, no waiver of a failed check, and a comparison of every value | |
+| [debezium-source-families](debezium-source-families.md) | Debezium's transactions across tables and partitions | |
 
 ## Speed
 
@@ -272,3 +281,6 @@ The last column says what of an entry has been replaced, and where to read on.
 | [changed-tests-after-the-redesigns](changed-tests-after-the-redesigns.md) | Whether later changes to tests are as strict, and the switches that are off by default | |
 | [test-tiers](test-tiers.md) | The quick tier, and suites that run side by side | |
 | [renames](renames.md) | The old names, which earlier entries use, and the new ones | |
+| [migrations-in-the-simulator](migrations-in-the-simulator.md) | Migrations in the simulator | |
+| [promises-checked-for-format-8](promises-checked-for-format-8.md) | The promises, checked for format 8 | |
+| [types-as-keys-and-under-views](types-as-keys-and-under-views.md) | Comparing types with PostgreSQL, as keys and under views | |
