@@ -1,8 +1,7 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.core.ShardId;
-import dev.dunlin.engine.replica.resident.LocalShards;
-import dev.dunlin.engine.replica.shadow.MigrationReplicas;
+import dev.dunlin.engine.replica.shadow.ShardReplicas;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Shard;
@@ -21,8 +20,7 @@ final class Custody {
 
   private final Seat seat;
   private final InputLog log;
-  private final LocalShards localShards;
-  private final MigrationReplicas migrationReplicas;
+  private final ShardReplicas shardReplicas;
   private final MembershipThread membership;
 
   private final Set<ShardId> chainsHeld = new HashSet<>();
@@ -30,23 +28,16 @@ final class Custody {
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
 
-  Custody(
-      Seat seat,
-      InputLog log,
-      LocalShards localShards,
-      MigrationReplicas migrationReplicas,
-      MembershipThread membership) {
-    this.migrationReplicas = migrationReplicas;
+  Custody(Seat seat, InputLog log, ShardReplicas shardReplicas, MembershipThread membership) {
+    this.shardReplicas = shardReplicas;
     this.seat = seat;
     this.log = log;
-    this.localShards = localShards;
     this.membership = membership;
   }
 
   void holdsChain(ShardId shard, long safeCut) {
     chainsHeld.add(shard);
-    MigrationReplicas.partsOf(seat.ring.shard(shard), seat.self)
-        .forEach(part -> localShards.follow(part, safeCut));
+    shardReplicas.follow(shard, safeCut);
   }
 
   void tick() {
@@ -61,9 +52,9 @@ final class Custody {
           moreToCome = true;
         }
       }
-      List<ShardId> parts = MigrationReplicas.partsOf(shard, seat.self);
+      List<ShardId> parts = ShardReplicas.awaitedOf(shard, seat.self);
       if (shard.active() && !parts.isEmpty()) {
-        if (isHeld(shard) && parts.stream().allMatch(migrationReplicas::isReady)) {
+        if (isHeld(shard) && parts.stream().allMatch(shardReplicas::isReady)) {
           nowWarm.add(shard.id());
         } else {
           moreToCome = true;

@@ -20,7 +20,7 @@ import dev.dunlin.engine.replica.epoch.Straggling;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
-import dev.dunlin.engine.replica.shadow.MigrationReplicas;
+import dev.dunlin.engine.replica.shadow.ShardReplicas;
 import dev.dunlin.engine.waits.AwakeClock;
 import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.log.InputLog;
@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -82,7 +83,7 @@ public final class Engine {
   private final DiskReports diskReports;
   private final RollCall rollCall;
   private final Majority majority;
-  private final MigrationReplicas migrationReplicas;
+  private final ShardReplicas shardReplicas;
   private final MembershipThread membership;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
@@ -152,7 +153,8 @@ public final class Engine {
                 .toList(),
             environment.memory(),
             environment.observer());
-    migrationReplicas = new MigrationReplicas(environment, localShards, new FromShadows());
+    shardReplicas =
+        new ShardReplicas(environment, localShards, log, TICK_MILLIS, new FromReplicas());
     resourcePressure = new ResourcePressure(environment, localShards);
     diskReports = new DiskReports(resourcePressure, environment);
     rollCall = new RollCall(environment.eventLoop(), process, () -> seat);
@@ -178,6 +180,11 @@ public final class Engine {
     Map<ShardId, Long> finished = new TreeMap<>();
     localShards.owned().forEach(localShard -> finished.put(localShard.id(), localShard.finished()));
     return finished;
+  }
+
+  /** How far the shard that it runs as a spare is behind its owner, if any. Any thread may ask. */
+  public OptionalLong spareLagMillis() {
+    return shardReplicas.spareLagMillis();
   }
 
   public Underway underway() {
@@ -245,6 +252,12 @@ public final class Engine {
     membership.linkBroken(peer);
   }
 
+  private void hangUpOnMember(NodeId peer, MalformedException why) {
+    if (seat != null && seat.roster.member(peer).isPresent()) {
+      hangUp(seat.addressOf(peer), why);
+    }
+  }
+
   private void take(String from, byte[] message) {
     WireReader in = Envelope.open(message);
     Envelope envelope = Envelope.of(message);
@@ -294,7 +307,7 @@ public final class Engine {
     if (envelope == Envelope.CHECKPOINT) {
       checkpointThread.receive(sender, from, in);
     } else if (envelope == Envelope.SHADOW) {
-      migrationReplicas.receive(from, in, why -> hangUp(sender, why));
+      shardReplicas.receive(from, in);
     } else if (envelope == Envelope.DISK_ROOM) {
       diskReports.receive(requireNonNull(seat), from, in);
     } else if (envelope == Envelope.ROLL_CALL) {
@@ -310,6 +323,8 @@ public final class Engine {
       }
     } else if (run != null) {
       run.receive(from, envelope, in, message);
+    } else if (envelope == Envelope.TREE) {
+      shardReplicas.receiveExchange(from, in);
     } else if (guest != null) {
       guest.receive(from, envelope, in);
     }
@@ -371,7 +386,7 @@ public final class Engine {
     seat = null;
     custody = null;
     localShards.suspend();
-    migrationReplicas.suspend();
+    shardReplicas.suspend();
     log.suspend();
     checkpointThread.suspend();
     stoodDownUnder = rosterNumber;
@@ -406,10 +421,9 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
-    custody = new Custody(next, log, localShards, migrationReplicas, membership);
+    custody = new Custody(next, log, shardReplicas, membership);
     majority.adopt(next.roster);
-    localShards.adopt(next.ring, next.self);
-    migrationReplicas.adopt(next.ring, next.self);
+    shardReplicas.adopt(next.ring, next.self);
     resourcePressure.review();
     if (run != null) {
       run.epochs().adopt(next.roster);
@@ -421,13 +435,14 @@ public final class Engine {
               settings,
               log,
               localShards,
+              shardReplicas.spares(),
               resourcePressure,
               straggling,
               majority,
               awake,
               gateway.versionWaits(),
               gateway.events(),
-              this::hangUp);
+              this::hangUpOnMember);
     } else if (guest == null && next.roster.isReadable() && next.roster.isServing(next.self)) {
       NodeId host = Hosts.of(next.roster).hostOf(next.self);
       guest =
@@ -479,7 +494,7 @@ public final class Engine {
     standDownIfCutOff();
     standDownIfSpent();
     pauseForCatchUp();
-    migrationReplicas.tick();
+    shardReplicas.tick();
     membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);
@@ -562,6 +577,7 @@ public final class Engine {
 
     @Override
     public void advanced() {
+      shardReplicas.queueAdvance();
       if (run != null) {
         run.queueTurn();
       }
@@ -573,10 +589,20 @@ public final class Engine {
     }
   }
 
-  private final class FromShadows implements MigrationReplicas.Outbox {
+  private final class FromReplicas implements ShardReplicas.Outbox {
     @Override
     public byte[] seal(Consumer<WireWriter> body) {
       return Envelope.SHADOW.seal(0, body);
+    }
+
+    @Override
+    public byte[] sealExchange(long routing, Consumer<WireWriter> body) {
+      return Envelope.TREE.seal(routing, body);
+    }
+
+    @Override
+    public void hangUp(NodeId peer, MalformedException why) {
+      hangUpOnMember(peer, why);
     }
 
     @Override

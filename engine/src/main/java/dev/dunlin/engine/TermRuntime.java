@@ -7,13 +7,11 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.dataflow.Overflow;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.VersionWaits;
@@ -33,6 +31,7 @@ import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.epoch.CpuLoad;
 import dev.dunlin.engine.replica.epoch.Epochs;
+import dev.dunlin.engine.replica.epoch.ExchangeRules;
 import dev.dunlin.engine.replica.epoch.Pace;
 import dev.dunlin.engine.replica.epoch.Straggling;
 import dev.dunlin.engine.replica.epoch.Timeline;
@@ -40,16 +39,15 @@ import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.engine.waits.WaitCollector;
-import dev.dunlin.engine.waits.WaitReport;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Level;
 import dev.dunlin.tree.Trees;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -73,9 +71,10 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   private final Environment.Observer observer;
   private final InputLog log;
   private final LocalShards localShards;
+  private final Spares spares;
   private final Gateway.Events gateway;
   private final ResourcePressure resourcePressure;
-  private final BiConsumer<String, MalformedException> hangUp;
+  private final BiConsumer<NodeId, MalformedException> hangUp;
   private final Majority majority;
   private final LongSupplier awakeMillis;
   private final WaitCollector waitCollector;
@@ -99,13 +98,14 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
       Settings settings,
       InputLog log,
       LocalShards localShards,
+      Spares spares,
       ResourcePressure resourcePressure,
       Straggling straggling,
       Majority majority,
       LongSupplier awakeMillis,
       VersionWaits waits,
       Gateway.Events gateway,
-      BiConsumer<String, MalformedException> hangUp) {
+      BiConsumer<NodeId, MalformedException> hangUp) {
     this.hangUp = hangUp;
     this.majority = majority;
     this.environment = environment;
@@ -114,6 +114,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     this.seat = seat;
     this.log = log;
     this.localShards = localShards;
+    this.spares = spares;
     this.gateway = gateway;
     this.resourcePressure = resourcePressure;
     eventLoop = environment.eventLoop();
@@ -130,7 +131,11 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     steps = new StepTimer(seat.self, eventLoop, awakeMillis, localShards, log, waitCollector);
     trees =
         new Trees(
-            seat.self, seat.ring, grid, unlessAbandoned(environment.offload()), new FromTrees());
+            seat.self,
+            seat.ring,
+            grid,
+            ExchangeRules.unless(() -> abandoned, environment.offload()),
+            new FromTrees());
     host =
         new Host(
             grid.guests().guestsOf(seat.self),
@@ -145,6 +150,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
         new Epochs(
             seat.ring,
             localShards,
+            spares,
             log,
             new RoutedSender(),
             new Pace(
@@ -193,7 +199,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   void receive(NodeId from, Envelope envelope, WireReader in, byte[] whole) {
     switch (envelope) {
-      case TREE -> trees.receive(in);
+      case TREE -> trees.receive(from, in);
       case HOSTING -> {
         host.receive(from, in);
         queueTurn();
@@ -391,31 +397,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     if (!Routes.isOfWrites(route)) {
       steps.gaveOutput(route, epoch);
     }
-    // A node's wish for a feed is logged, so it outlasts the node.
-    trees.send(
-        shard,
-        route,
-        epoch,
-        route >= 0 || sections.isEmpty()
-            ? sections
-            : sections.stream()
-                .filter(section ->
-                    !(section.target() instanceof Section.ToNode to) || grid.reaches(to.node()))
-                .toList());
-  }
-
-  private Offload unlessAbandoned(Offload offload) {
-    return (bytes, work) ->
-        offload.run(
-            bytes,
-            () -> {
-              Runnable then = work.get();
-              return () -> {
-                if (!abandoned) {
-                  then.run();
-                }
-              };
-            });
+    trees.send(shard, route, epoch, ExchangeRules.reachable(grid, route, sections));
   }
 
   /**
@@ -515,26 +497,14 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
   }
 
-  private final class FromTrees implements Trees.Outbox {
+  private final class FromTrees extends ExchangeRules {
+    FromTrees() {
+      super(memory);
+    }
+
     @Override
     public byte[] seal(Consumer<WireWriter> body) {
       return seat.seal(Envelope.TREE, body);
-    }
-
-    @Override
-    public long messageBytesMax(int route, int messageCount) {
-      return route < 0 ? Long.MAX_VALUE : memory.exchangeMessagesBytesMax() / messageCount;
-    }
-
-    @Override
-    public Optional<List<Section>> relieve(
-        List<Section> sections, List<List<Section>> exchangeMessages, long messageBytesMax) {
-      return Overflow.relieve(sections, exchangeMessages, messageBytesMax);
-    }
-
-    @Override
-    public Section reduce(int route, Section section) {
-      return route == Routes.BARRIER ? WaitReport.merge(section) : section;
     }
 
     @Override
@@ -556,8 +526,18 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
 
     @Override
+    public boolean hasSpares() {
+      return spares.hasAny();
+    }
+
+    @Override
+    public void sendToSpares(NodeId owner, byte[] message) {
+      spares.sendTo(owner, message);
+    }
+
+    @Override
     public void malformed(NodeId from, MalformedException why) {
-      hangUp.accept(seat.addressOf(from), why);
+      hangUp.accept(from, why);
     }
 
     @Override
@@ -572,7 +552,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
       observer.stepped(epoch, route, Environment.RouteStep.RECEIVED);
-      if (route >= 0 || Routes.isOfSwitch(route)) {
+      if (Routes.isForShards(route)) {
         steps.tookInput(epoch);
         int index = 0;
         for (LocalShard localShard : localShards.owned()) {

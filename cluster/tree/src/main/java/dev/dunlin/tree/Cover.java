@@ -35,6 +35,10 @@ final class Cover {
     return true;
   }
 
+  boolean has(int index) {
+    return parts.get(index) != null;
+  }
+
   boolean lacksOne() {
     return missing == 1;
   }

@@ -3,6 +3,8 @@ package dev.dunlin.tree;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.cursors.IntObjectCursor;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds that are open at a node, and one bit for each that is finished and not forgotten. */
@@ -46,6 +48,19 @@ final class Rounds {
       state.open.remove(round.epoch());
       state.finished.addTo(word(round.epoch()), bit(round.epoch()));
     }
+  }
+
+  /** The first later epoch in which one of some routes has an open round, or the largest number. */
+  long firstOpenAfter(long epoch, IntPredicate isCounted) {
+    long first = Long.MAX_VALUE;
+    for (IntObjectCursor<Route> route : routes) {
+      if (isCounted.test(route.key)) {
+        for (long open : route.value.open.keys().toArray()) {
+          first = open > epoch ? Math.min(first, open) : first;
+        }
+      }
+    }
+    return first;
   }
 
   boolean isForgotten(long epoch) {

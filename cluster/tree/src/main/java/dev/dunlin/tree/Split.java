@@ -35,7 +35,7 @@ final class Split {
   private final int[] fragmentCounts;
 
   /**
-   * @param ownWay the way that stays on this node, whose rows are not encoded
+   * @param ownWay the way that stays on this node, whose rows are encoded only on request
    * @param scatter has an output for each way
    */
   Split(HopBuckets hop, int ownWay, Scatter scatter) {
@@ -139,8 +139,17 @@ final class Split {
     return own;
   }
 
-  /** Writes the fragments of any way but its own, for {@link Fragment#readAll}. */
+  /** Writes the fragments of a way, for {@link Fragment#readAll}. */
   void write(int way, WireWriter out) {
+    if (way == ownWay) {
+      out.writeInt(own.size());
+      for (Fragment fragment : own) {
+        int[] ends = fragment instanceof Fragment.Packed packed ? packed.shardEnds() : NO_ENDS;
+        Fragment.writeStart(fragment.heading(), ends, out);
+        BatchCodec.write(fragment.rows(), out);
+      }
+      return;
+    }
     out.writeInt(forAll.size() + fragmentCounts[way])
         .writeRaw(scatter.output(ownWay))
         .writeRaw(scatter.output(way));

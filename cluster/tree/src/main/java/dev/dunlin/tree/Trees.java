@@ -15,6 +15,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Runners;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in all reducer trees, as leaf, relay and root. One thread calls it, and the
@@ -36,6 +38,12 @@ import java.util.stream.IntStream;
  * for each value of the digit that the last hop set. Those exchange messages are disjoint, and it
  * goes on only once it has each of them, so no row is lost or counted twice. After the last hop it
  * holds all that anyone sent for itself.
+ *
+ * <p>An owner's {@linkplain Runners spares} each have trees of their own, at the owner's places. A
+ * message goes to all runners of the next place, and the first copy counts. The copies may differ
+ * in their bytes, but each is all that its sources sent for its targets. An owner sends every
+ * message, and takes its own part only from itself. So the owners need no spare, and a spare may
+ * leave out any message.
  */
 public final class Trees {
   /** What the trees ask of their node. */
@@ -81,6 +89,21 @@ public final class Trees {
 
     void send(NodeId to, byte[] message);
 
+    /**
+     * Whether a route's rounds end at every runner, and not only at owners. Any thread may call.
+     */
+    default boolean isForShards(int route) {
+      return true;
+    }
+
+    /** Whether this node is an owner that has spares. Any thread may call. */
+    default boolean hasSpares() {
+      return false;
+    }
+
+    /** Sends a message to the spares of an owner, which may be this node. */
+    default void sendToSpares(NodeId owner, byte[] message) {}
+
     /** An exchange message that was taken cannot be read, so its round will never end. */
     void malformed(NodeId from, MalformedException why);
 
@@ -103,7 +126,12 @@ public final class Trees {
   /** Most exchange messages are empty or nearly so, and not worth keeping as they came. */
   private static final int DECODED_AT_ONCE_BYTES_MAX = 256;
 
+  private static final int SPARE_PART_OF_BOUND = 4;
+
+  /** The owner whose places these are. */
   private final NodeId self;
+
+  private final boolean isSpare;
   private final int ownPlace;
   private final Ring ring;
   private final Grid grid;
@@ -124,7 +152,18 @@ public final class Trees {
   private final Rounds rounds;
   private final Folder folder = new Folder();
 
+  /** The trees of an owner. */
   public Trees(NodeId self, Ring ring, Grid grid, Offload offload, Outbox out) {
+    this(self, false, ring, grid, offload, out);
+  }
+
+  /** The trees of one of an owner's spares. Its deliveries are for all that owner's shards. */
+  public static Trees ofSpare(NodeId owner, Ring ring, Grid grid, Offload offload, Outbox out) {
+    return new Trees(owner, true, ring, grid, offload, out);
+  }
+
+  private Trees(NodeId self, boolean isSpare, Ring ring, Grid grid, Offload offload, Outbox out) {
+    this.isSpare = isSpare;
     this.offload = offload;
     this.self = self;
     this.ring = ring;
@@ -152,16 +191,20 @@ public final class Trees {
     rounds = new Rounds(1 + hosted.length * grid.hops());
   }
 
-  /** Every owned shard calls this once for a route and epoch, with no sections if it has none. */
+  /**
+   * Every owned shard calls this once for a route and epoch, with no sections if it has none. A
+   * spare may call it at any time, or never.
+   */
   public void send(ShardId source, int route, long epoch, List<Section> sections) {
-    if (rounds.isForgotten(epoch)) {
+    Round round = rounds.open(route, epoch);
+    if (round == null) {
+      check(isSpare || rounds.isForgotten(epoch), "a shard sent in a finished epoch");
       return;
     }
-    Round round = requireNonNull(rounds.open(route, epoch), "a shard sent in a finished epoch");
     Cover leaf = round.cover(0, owned.size());
     boolean first = leaf.add(requireNonNull(owned.get(source)), Part.ofSections(sections));
-    check(first, "a shard sent twice on route %d in epoch %d", route, epoch);
-    if (leaf.isExact()) {
+    check(first || isSpare, "a shard sent twice on route %d in epoch %d", route, epoch);
+    if (first && leaf.isExact()) {
       forward(round, 0, ownPlace, leaf.take());
     }
   }
@@ -172,7 +215,7 @@ public final class Trees {
    *
    * @throws MalformedException if it cannot be read, or is not for this node
    */
-  public void receive(WireReader message) {
+  public void receive(NodeId from, WireReader message) {
     ExchangeMessageName name = ExchangeMessageName.read(message);
 
     if (name.routing() != ring.roster().routing()) {
@@ -182,22 +225,28 @@ public final class Trees {
     int radix = grid.radix(name.hop());
     int place = name.source() / radix * grid.stride(name.hop() + 1) + name.target();
     int index = Arrays.binarySearch(hosted, place);
+    if (index < 0 && isSpare) {
+      // The sender's roster has this node run another shard.
+      return;
+    }
     require(
         index >= 0
             && Arrays.binarySearch(sourceDigits[index][name.hop()], name.source() % radix) >= 0,
         "a parcel is misaddressed");
-    Part part =
-        partOf(
-            grid.host(grid.withDigit(place, name.hop(), name.source() % radix)),
-            name.hop(),
-            message);
     Round round = rounds.open(name.route(), name.epoch());
-    if (round != null) {
+    int digit = name.source() % radix;
+    if (round != null && !hasPart(round, name.hop(), place, digit)) {
+      Part part = partOf(from, name.hop(), message);
       if (round.hear()) {
         out.heard(name.route(), name.epoch());
       }
-      arrive(round, name.hop(), place, name.source() % radix, part);
+      arrive(round, name.hop(), place, digit, part);
     }
+  }
+
+  /** The first epoch after some other in which a round for the shards has begun and not ended. */
+  public long firstUndeliveredAfter(long epoch) {
+    return rounds.firstOpenAfter(epoch, out::isForShards);
   }
 
   /**
@@ -213,9 +262,8 @@ public final class Trees {
    * digit}.
    */
   private void arrive(Round round, int hop, int place, int digit, Part part) {
-    int index = Arrays.binarySearch(hosted, place);
-    int[] digits = sourceDigits[index][hop];
-    Cover cover = round.cover(1 + index * grid.hops() + hop, digits.length);
+    int[] digits = sourceDigits[Arrays.binarySearch(hosted, place)][hop];
+    Cover cover = coverOf(round, hop, place);
     if (!cover.add(Arrays.binarySearch(digits, digit), part)) {
       return;
     }
@@ -237,6 +285,16 @@ public final class Trees {
             return () -> out.deliver(round.route(), round.epoch(), delivery);
           });
     }
+  }
+
+  private Cover coverOf(Round round, int hop, int place) {
+    int index = Arrays.binarySearch(hosted, place);
+    return round.cover(1 + index * grid.hops() + hop, sourceDigits[index][hop].length);
+  }
+
+  private boolean hasPart(Round round, int hop, int place, int digit) {
+    int[] digits = sourceDigits[Arrays.binarySearch(hosted, place)][hop];
+    return coverOf(round, hop, place).has(Arrays.binarySearch(digits, digit));
   }
 
   private void timeFirstHop(Round round, Cover cover, int digit) {
@@ -269,7 +327,14 @@ public final class Trees {
   }
 
   private void forward(Round round, int hop, int place, List<Part> parts) {
-    withRows(parts, lanes -> pack(round, hop, place, lanes));
+    boolean isOwnPlace = isSpare && place == ownPlace;
+    if (isOwnPlace && hop == grid.hops() - 1 && !out.isForShards(round.route())) {
+      rounds.finish(round);
+    }
+    // An owner sends its own part last. If a spare has that, the race for this hop is over.
+    if (!isOwnPlace || !hasPart(round, hop, place, grid.digit(place, hop))) {
+      withRows(parts, lanes -> pack(round, hop, place, lanes));
+    }
   }
 
   /** Makes a hop's exchange messages, and returns what sends them. */
@@ -279,6 +344,9 @@ public final class Trees {
     int radix = grid.radix(hop);
     try (Scatter scatter = Scatter.borrow(radix)) {
       Split split = fittingSplit(round.route(), hop, place, lanes, scatter);
+      if (split == null) {
+        return () -> {};
+      }
       split.encode();
       // Starting after its own digit, each node sends in another order, and to itself last.
       for (int step = 1; step <= radix; step++) {
@@ -294,13 +362,31 @@ public final class Trees {
   private Runnable packWay(Round round, int hop, int place, int digit, Split split) {
     int next = grid.withDigit(place, hop, digit);
     NodeId host = grid.host(next);
-    if (host.equals(self)) {
-      Part own =
-          next == place
-              ? Part.of(split.ownFragments())
-              : partOf(self, hop, new WireReader(WireWriter.encode(to -> split.write(digit, to))));
-      return () -> arrive(round, hop, next, grid.digit(place, hop), own);
+    boolean isForSpares = hop < grid.hops() - 1 || out.isForShards(round.route());
+    if (!host.equals(self)) {
+      byte[] message = seal(round, hop, place, digit, split);
+      return () -> {
+        out.send(host, message);
+        if (isForSpares) {
+          out.sendToSpares(host, message);
+        }
+      };
     }
+    byte[] copy = isForSpares && out.hasSpares() ? seal(round, hop, place, digit, split) : null;
+    Part own =
+        next == place
+            ? Part.of(split.ownFragments())
+            : partOf(self, hop, new WireReader(WireWriter.encode(to -> split.write(digit, to))));
+    return () -> {
+      if (copy != null) {
+        out.sendToSpares(self, copy);
+      }
+      arrive(round, hop, next, grid.digit(place, hop), own);
+    };
+  }
+
+  private byte[] seal(Round round, int hop, int place, int digit, Split split) {
+    int next = grid.withDigit(place, hop, digit);
     ExchangeMessageName name =
         new ExchangeMessageName(
             round.route(),
@@ -309,12 +395,10 @@ public final class Trees {
             hop,
             place / grid.stride(hop),
             next % grid.stride(hop + 1));
-    byte[] exchangeMessage =
-        out.seal(message -> {
-          name.write(message);
-          split.write(digit, message);
-        });
-    return () -> out.send(host, exchangeMessage);
+    return out.seal(message -> {
+      name.write(message);
+      split.write(digit, message);
+    });
   }
 
   private Part partOf(NodeId sender, int hop, WireReader body) {
@@ -324,7 +408,9 @@ public final class Trees {
         : new Part.Encoded(sender, body, shardCount);
   }
 
-  private Split fittingSplit(int route, int hop, int place, List<LaneRows> lanes, Scatter scatter) {
+  /** Null on a spare if the owner may have to drop rows. Every receiver is then to hear of that. */
+  private @Nullable Split fittingSplit(
+      int route, int hop, int place, List<LaneRows> lanes, Scatter scatter) {
     Split split = splitByNextPlace(route, hop, place, lanes, scatter);
     // What a node's shards send to its own is in its memory already.
     int messageCount = grid.radix(hop) - (hop == 0 ? 1 : 0);
@@ -332,8 +418,11 @@ public final class Trees {
       return split;
     }
     long bytesMax = out.messageBytesMax(route, messageCount);
-    if (bytesMax == Long.MAX_VALUE || split.wayBytesMax() <= bytesMax) {
+    if (bytesMax == Long.MAX_VALUE
+        || split.wayBytesMax() <= bytesMax / (isSpare ? SPARE_PART_OF_BOUND : 1)) {
       return split;
+    } else if (isSpare) {
+      return null;
     }
     List<List<Section>> exchangeMessages = split.sectionsByWay();
     if (hop == 0) {

@@ -24,19 +24,25 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The trees of a whole cluster, on a network that shuffles and repeats messages. */
 final class Forest {
   @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-  record Message(NodeId to, byte[] bytes) {}
+  record Message(NodeId from, NodeId to, byte[] bytes) {}
 
   record Key(NodeId node, int route, long epoch) {}
+
+  private static final int FIRST_SPARE = 10_000;
 
   final Roster roster;
   final Ring ring;
   final Map<NodeId, Trees> trees = new LinkedHashMap<>();
   final Map<Key, Trees.Delivery> delivered = new LinkedHashMap<>();
+  final Map<NodeId, Trees> spares = new LinkedHashMap<>();
+  final Map<Key, Trees.Delivery> deliveredToSpares = new LinkedHashMap<>();
+  Predicate<Message> isLost = _ -> false;
   final Set<Key> heard = new HashSet<>();
   final List<NodeId> unreadableFrom = new ArrayList<>();
   final List<Message> sent = new ArrayList<>();
@@ -75,12 +81,35 @@ final class Forest {
     }
   }
 
+  /** Gives each owner a spare, whose deliveries are kept under the owner's name. */
+  void addSpares() {
+    Grid grid = new Grid(roster);
+    for (NodeId owner : trees.keySet()) {
+      spares.put(
+          spareOf(owner),
+          Trees.ofSpare(
+              owner, ring, grid, Offload.NONE, outbox(spareOf(owner), grid.neighbours(owner))));
+    }
+  }
+
+  static NodeId spareOf(NodeId owner) {
+    return new NodeId(owner.number() + FIRST_SPARE);
+  }
+
+  void sendFromSpare(Shard shard, int route, long epoch, List<Section> sections) {
+    spares.get(spareOf(shard.owner())).send(shard.id(), route, epoch, sections);
+  }
+
   void send(Shard shard, int route, long epoch, List<Section> sections) {
     trees.get(shard.owner()).send(shard.id(), route, epoch, sections);
   }
 
   void receive(Message message) {
-    trees.get(message.to()).receive(new WireReader(message.bytes()));
+    if (!isLost.test(message)) {
+      trees
+          .getOrDefault(message.to(), spares.get(message.to()))
+          .receive(message.from(), new WireReader(message.bytes()));
+    }
   }
 
   /** Delivers some message in flight, which may stay in flight to come again. */
@@ -112,8 +141,20 @@ final class Forest {
       @Override
       public void send(NodeId to, byte[] message) {
         assertThat(neighbours.contains(to)).as("sent to a neighbour").isTrue();
-        sent.add(new Message(to, message));
+        sent.add(new Message(self, to, message));
         inFlight.add(sent.getLast());
+      }
+
+      @Override
+      public boolean hasSpares() {
+        return spares.containsKey(spareOf(self));
+      }
+
+      @Override
+      public void sendToSpares(NodeId owner, byte[] message) {
+        if (!spares.isEmpty()) {
+          inFlight.add(new Message(self, spareOf(owner), message));
+        }
       }
 
       @Override
@@ -123,7 +164,9 @@ final class Forest {
 
       @Override
       public void deliver(int route, long epoch, Trees.Delivery delivery) {
-        assertThat(delivered.put(new Key(self, route, epoch), delivery)).as("once").isNull();
+        Key key = new Key(new NodeId(self.number() % FIRST_SPARE), route, epoch);
+        Map<Key, Trees.Delivery> all = spares.containsKey(self) ? deliveredToSpares : delivered;
+        assertThat(all.put(key, delivery)).as("once").isNull();
       }
     };
   }

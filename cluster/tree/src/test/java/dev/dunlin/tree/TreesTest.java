@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,8 +60,63 @@ class TreesTest {
       assertThat(forest.inFlight).as("seed " + seed).isEmpty();
       assertThat(forest.delivered).as("seed " + seed).hasSize(6 * nodes);
       assertThat(forest.heard).as("seed " + seed).isEqualTo(forest.delivered.keySet());
-      assertThat(totals(forest)).as("seed " + seed).isEqualTo(expected);
+      assertThat(totals(forest, forest.delivered)).as("seed " + seed).isEqualTo(expected);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,0", "3,4", "32,0"})
+  void sparesGetWhatTheirOwnersGetAndTheOwnersNeedNone(int width, int idle) {
+    for (boolean losesMessages : new boolean[] {false, true}) {
+      Random random = new Random(width);
+      Forest forest = new Forest(11, idle, 1 + idle % 3, width, 1);
+      forest.addSpares();
+      forest.isLost =
+          message ->
+              losesMessages
+                  && (forest.spares.containsKey(message.from())
+                      || forest.spares.containsKey(message.to()))
+                  && random.nextBoolean();
+      Map<Cell, Long> expected = race(forest, _ -> true, random);
+
+      assertThat(totals(forest, forest.delivered)).isEqualTo(expected);
+      if (!losesMessages) {
+        assertThat(totals(forest, forest.deliveredToSpares)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void aSpareStandsInForAnOwnerThatDoesNothing() {
+    Forest forest = new Forest(11, 1, 3, 1);
+    forest.addSpares();
+    NodeId frozen = forest.roster.shards().getLast().owner();
+    forest.isLost = message -> message.to().equals(frozen);
+    Map<Cell, Long> expected = race(forest, owner -> !owner.equals(frozen), new Random(1));
+
+    assertThat(forest.delivered).hasSize(10);
+    assertThat(totals(forest, forest.deliveredToSpares)).isEqualTo(expected);
+  }
+
+  /** Runs one round, in which every spare and some owners send, and says what must arrive. */
+  private static Map<Cell, Long> race(Forest forest, Predicate<NodeId> sends, Random random) {
+    Map<Cell, Long> expected = new HashMap<>();
+    List<Runnable> all = new ArrayList<>();
+    for (Shard shard : forest.roster.shards()) {
+      List<Section> sections = randomSections(forest, random);
+      sections.forEach(section -> expect(forest, 0, 1, section, expected));
+      all.add(() -> forest.sendFromSpare(shard, 0, 1, sections));
+      if (sends.test(shard.owner())) {
+        all.add(() -> forest.send(shard, 0, 1, sections));
+      }
+    }
+    Collections.shuffle(all, random);
+    for (Runnable send : all) {
+      send.run();
+      forest.step(random);
+    }
+    forest.drain(random);
+    return expected;
   }
 
   @Test
@@ -106,7 +162,8 @@ class TreesTest {
     forest.send(sender, 0, 1, List.of(new Section(0, BY_KEY, Section.NO_FOLD, rows)));
     Forest.Message whole = forest.inFlight.removeLast();
     forest.receive(
-        new Forest.Message(whole.to(), Arrays.copyOf(whole.bytes(), whole.bytes().length - 9)));
+        new Forest.Message(
+            whole.from(), whole.to(), Arrays.copyOf(whole.bytes(), whole.bytes().length - 9)));
     forest.roster.shards().stream().skip(1).forEach(shard -> forest.send(shard, 0, 1, List.of()));
     forest.drain(new Random(1));
     assertThat(forest.unreadableFrom).containsExactly(sender.owner());
@@ -180,9 +237,9 @@ class TreesTest {
     }
   }
 
-  private static Map<Cell, Long> totals(Forest forest) {
+  private static Map<Cell, Long> totals(Forest forest, Map<Forest.Key, Trees.Delivery> delivered) {
     Map<Cell, Long> totals = new HashMap<>();
-    forest.delivered.forEach((key, delivery) -> {
+    delivered.forEach((key, delivery) -> {
       addAll(key.node(), key, delivery.forNode(), totals);
       List<Shard> owned = forest.ring.ownedBy(key.node());
       for (int i = 0; i < owned.size(); i++) {

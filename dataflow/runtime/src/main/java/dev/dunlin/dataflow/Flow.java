@@ -303,6 +303,11 @@ final class Flow implements ShardFlow {
   }
 
   @Override
+  public long lastLargeEpoch() {
+    return overruns.lastLargeEpoch();
+  }
+
+  @Override
   public long finishedFor(RelationId relation, boolean isTable) {
     Progress known = progress;
     if (known == null || (!isTable && known.plan().views().find(relation.number()) == null)) {

@@ -33,6 +33,8 @@ final class HeldRows {
   /** A view's changes are packed in lots of at least this part of the bound. */
   private static final int UNPACKED_PART = 16;
 
+  private static final int NEAR_PART = 4;
+
   /** Rows that go only once all these operators have halted. */
   private record Load(List<Integer> targets, long bytes) {}
 
@@ -110,6 +112,11 @@ final class HeldRows {
       packedByView.put(view, shownByView.addTo(view.number(), -savedBytes));
       shownBytes -= savedBytes;
     }
+  }
+
+  /** Whether it holds so much that another runner, with a slightly lower bound, might halt. */
+  boolean isNearBound() {
+    return Math.max(weighedBytes + unweighedBytes, shownBytes) > bytesMax / NEAR_PART;
   }
 
   /** Rows fold while they wait, so only a weighing can tell. */

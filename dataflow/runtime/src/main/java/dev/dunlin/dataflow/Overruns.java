@@ -42,6 +42,7 @@ final class Overruns {
   private final List<Burst> bursts = new ArrayList<>();
   private List<Object> stopsSeen = List.of();
   private volatile List<Overrun> found = List.of();
+  private volatile long lastLargeEpoch;
   private boolean isShadow;
 
   /** {@code open} is the flow's own list of its open epochs. */
@@ -53,6 +54,16 @@ final class Overruns {
   /** Any thread may ask. */
   List<Overrun> found() {
     return found;
+  }
+
+  /** A pass of this epoch has come near to flooding. */
+  void noteLarge(long epoch) {
+    lastLargeEpoch = Math.max(lastLargeEpoch, epoch);
+  }
+
+  /** Any thread may ask. */
+  long lastLargeEpoch() {
+    return lastLargeEpoch;
   }
 
   /** What a shadow's meters find must not reach the views, which its owner may run well. */

@@ -233,6 +233,7 @@ final class PassMeter extends Meter {
     haltFlooded();
     Batch wanted = wanted(exchangeInput, rows);
     held.countSent(wanted);
+    noteIfLarge();
     return wanted;
   }
 
@@ -241,7 +242,14 @@ final class PassMeter extends Meter {
     if (!isStopped(view) && !held.tryShow(view.id(), changes)) {
       overruns.stopView(view.id(), Overrun.Kind.FLOOD);
     }
+    noteIfLarge();
     return !isStopped(view);
+  }
+
+  private void noteIfLarge() {
+    if (held.isNearBound()) {
+      overruns.noteLarge(epoch.number);
+    }
   }
 
   /** See {@link HeldRows#allowForPartitions}. */

@@ -221,6 +221,9 @@ public interface ShardFlow {
   /** The halts that no suspension has followed yet. Any thread may ask. */
   List<Overrun> overruns();
 
+  /** The last epoch in which a stage has come near to halting for its size. Any thread may ask. */
+  long lastLargeEpoch();
+
   /**
    * An epoch that all stages which a table or view depends on have finished, if those are ahead of
    * others. Otherwise it may be 0. Any thread may ask.

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -246,6 +247,13 @@ public final class RunningNode implements AutoCloseable {
         "dunlin.links.waiting.bytes",
         "Messages that wait to be sent to peers",
         links::waitingBytes);
+    monitor.gauge(
+        "dunlin.spare.lag.seconds",
+        "How far the shard that it runs as a spare is behind its owner",
+        () -> {
+          OptionalLong millis = engine.join().spareLagMillis();
+          return millis.isPresent() ? (double) millis.getAsLong() / 1000 : Double.NaN;
+        });
     tls.ifPresent(own ->
         monitor.gauge(
             "dunlin.credentials.expiry.timestamp.seconds",

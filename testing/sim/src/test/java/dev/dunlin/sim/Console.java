@@ -13,6 +13,7 @@ import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Scheduler;
+import dev.dunlin.sim.world.Speed;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
@@ -31,7 +32,11 @@ final class Console {
 
   private static final long PATIENCE_MICROS = 60_000_000;
 
-  final Scheduler scheduler = new Scheduler(Optional.empty());
+  /** With -Dtrace=true it prints the faults, the rosters and the nodes' logs. */
+  final Scheduler scheduler =
+      new Scheduler(
+          Boolean.getBoolean("trace") ? Optional.of(System.out::println) : Optional.empty());
+
   final Cluster cluster;
 
   Console(Layout layout, SplittableRandom random) {
@@ -51,6 +56,16 @@ final class Console {
         new Layout(nodes, 32, 2, 2, false, settings, quick, quick, quick, 100),
         new SplittableRandom(1),
         machine -> machine.setHeapBytes(heapBytes));
+  }
+
+  /** One in the shape of a large cluster, with a shard on every third node. */
+  static Console withSpares(int nodes, int gridWidth, Settings settings) {
+    Delay quick = new Delay(100, 1000, 2_000);
+    Delay sync = new Delay(2_000, 1000, 5_000);
+    return new Console(
+        new Layout(nodes, gridWidth, 1, 1, false, settings, quick, sync, quick, 100, 3),
+        new SplittableRandom(1),
+        machine -> machine.setSpeed(Speed.USUAL));
   }
 
   /** Waits for a call, and gives its SQLSTATE. */

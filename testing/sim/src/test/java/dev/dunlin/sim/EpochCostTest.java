@@ -25,9 +25,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Counts what an epoch costs each node of a large cluster in which every node takes writes. */
+/**
+ * Counts what an epoch costs each node of a large cluster in which every node takes writes. With
+ * three nodes for a shard, all three relay each message.
+ */
 @ParameterizedClass
-@CsvSource({"1, 60", "3, 22"})
+@CsvSource({"1, 60", "3, 65"})
 class EpochCostTest {
   private static final int NODES = Integer.getInteger("nodes", 216);
 

@@ -13,6 +13,7 @@ import dev.dunlin.sim.check.CutAudit;
 import dev.dunlin.sim.check.TinyLimits;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.NodeProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -41,6 +42,9 @@ class KeptRowsTest {
               "SELECT id / 3 AS k, max(amount * rate) AS m" + JOINED + " GROUP BY 1",
               "totals",
               "SELECT cur, sum(amount * rate) AS usd" + JOINED + " GROUP BY 1"));
+
+  private static final Settings SMALL_STEPS =
+      Settings.DEFAULT.withBuilds(new BuildSettings(50, 1, 200, 100));
 
   private final CutAudit audit = new CutAudit();
 
@@ -82,9 +86,55 @@ class KeptRowsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void viewsEqualTheirQueriesThroughFloodsAndFaults(long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
+    floodAndDisturb(new Payments(SMALL_STEPS, 1L << 30), new SplittableRandom(seed));
+  }
+
+  /** Each runner has limits of its own, so an owner may halt and its spares not, or the reverse. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void theyDoSoWithThreeRunnersToo(long seed) {
+    floodAndDisturb(
+        new Payments(Console.withSpares(9, 32, SMALL_STEPS.withCheckpointMillis(100))),
+        new SplittableRandom(seed));
+    assertThat(audit.mostCopies()).isGreaterThanOrEqualTo(3);
+  }
+
+  /** If a spare's changes won the race, the subscriber would be past the rows that are kept. */
+  @Test
+  void aSubscriberGoesOnThroughAFloodThatHaltsOnlyTheOwners() {
     Payments shop =
-        new Payments(Settings.DEFAULT.withBuilds(new BuildSettings(50, 1, 200, 100)), 1L << 30);
+        new Payments(Console.withSpares(9, 32, Settings.DEFAULT.withCheckpointMillis(100)));
+    Cluster cluster = shop.console.cluster;
+    shop.load(0, 1_000);
+    Map<String, Replica> replicas = new TreeMap<>();
+    for (int number = 0; number < 20; number++) {
+      String name = "v" + number;
+      shop.view(name, "SELECT id, amount * rate AS usd, '%s' AS own".formatted(name) + JOINED);
+      Relation view = shop.find(name);
+      replicas.put(
+          name, new Replica(view, shop.database().subscribe(view, OptionalLong.empty(), true, 0)));
+    }
+    shop.console.awaitUntil(() ->
+        cluster.processes().stream().filter(node -> node.spareLagMillis().isPresent()).count()
+            == 6);
+    for (NodeProcess node : cluster.processes()) {
+      boolean isSpare = node.spareLagMillis().isPresent();
+      node.limitViewBytes(isSpare ? 3_000_000 : 1_000_000);
+      node.setWorkerLag(isSpare ? 0 : 2_000);
+    }
+
+    shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
+    replicas.forEach((name, replica) -> {
+      assertThat(shop.count("SELECT id FROM " + name + " WHERE usd = 6")).isEqualTo(1_000);
+      Database.Answer answer = shop.console.read(shop.database(), "TABLE " + name, false);
+      shop.console.awaitUntil(() -> replica.hasEnded || replica.version >= answer.version());
+      assertThat(replica.hasEnded).as(name).isFalse();
+      assertThat(replica.counts()).as(name).isEqualTo(Replica.countsOf(answer.rows()));
+    });
+    assertThat(replicas.values()).anyMatch(replica -> replica.queryVersion > 1);
+  }
+
+  private void floodAndDisturb(Payments shop, SplittableRandom random) {
     Cluster cluster = shop.console.cluster;
     cluster.watchCuts(audit::add);
     shop.write("INSERT INTO fx VALUES (1, 1, 'one')");
@@ -128,8 +178,7 @@ class KeptRowsTest {
   @MethodSource("fewerSeeds")
   void viewsThatReadTheTimeEqualTheirQueriesThroughFloodsAndFaults(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Payments shop =
-        new Payments(Settings.DEFAULT.withBuilds(new BuildSettings(50, 1, 200, 100)), 1L << 30);
+    Payments shop = new Payments(SMALL_STEPS, 1L << 30);
     Cluster cluster = shop.console.cluster;
     cluster.watchCuts(audit::add);
     List<String> queries =

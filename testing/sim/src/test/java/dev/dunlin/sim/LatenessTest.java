@@ -9,13 +9,10 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
-import dev.dunlin.sim.world.Delay;
-import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,32 +49,22 @@ class LatenessTest {
     KILL
   }
 
-  private final Console console;
-  private final Cluster cluster;
-
-  LatenessTest() {
-    Delay quick = new Delay(100, 1000, 2_000);
-    Delay sync = new Delay(2_000, 1000, 5_000);
-    console =
-        new Console(
-            new Layout(NODES, 3, 1, 1, false, Settings.DEFAULT, quick, sync, quick, 100, 3),
-            new SplittableRandom(1));
-    cluster = console.cluster;
-    cluster.machines().forEach(machine -> machine.setSpeed(Speed.USUAL));
-  }
+  private final Console console = Console.withSpares(NODES, 3, Settings.DEFAULT);
+  private final Cluster cluster = console.cluster;
 
   /** The bounds are in ms, on the median wait and on the longest. */
   @ParameterizedTest
   @CsvSource({
     "OWNER,    NONE,       50,   90",
-    "OWNER,    SLOW_ROWS, 110,  200",
-    "OWNER,    SLOW_CPU,  220,  350",
-    "OWNER,    SLOW_LINK, 320,  420",
+    "OWNER,    SLOW_ROWS,  50,   90",
+    "OWNER,    SLOW_CPU,  145,  260",
+    "OWNER,    SLOW_LINK, 230,  350",
     "OWNER,    PAUSES,     90,  500",
     "OWNER,    FREEZE,     90, 1500",
     "OWNER,    KILL,       50,  500",
     "FOLLOWER, SLOW_ROWS,  50,   90",
-    "FOLLOWER, SLOW_CPU,   60,  100",
+    // Its spare loads the event loop on which commits wait, for the 3 s until that rests.
+    "FOLLOWER, SLOW_CPU,  160,  240",
     "FOLLOWER, SLOW_LINK, 180,  240",
     "FOLLOWER, PAUSES,     90,  500",
     "FOLLOWER, FREEZE,     90, 1500",

@@ -29,7 +29,11 @@ final class Payments {
   }
 
   Payments(Settings settings, long heapBytes, int nodes) {
-    console = Console.quick(nodes, settings, heapBytes);
+    this(Console.quick(nodes, settings, heapBytes));
+  }
+
+  Payments(Console console) {
+    this.console = console;
     define("CREATE TABLE pay (id INT PRIMARY KEY, cur INT, amount BIGINT, memo TEXT)");
     define("CREATE TABLE fx (cur INT PRIMARY KEY, rate BIGINT, name TEXT)");
     write("INSERT INTO fx VALUES (0, 1, 'zero')");

@@ -40,6 +40,11 @@ public final class Routes {
     return route == WRITES || route == WRITE_OUTCOMES;
   }
 
+  /** Whether its rows are for the shards' operators, and so for every runner of a shard. */
+  public static boolean isForShards(int route) {
+    return route >= 0 || isOfSwitch(route);
+  }
+
   public static boolean isOfSwitch(int route) {
     return route < switchRound(SWITCH_ROUNDS_MAX);
   }

@@ -81,6 +81,11 @@ public final class ShardAdmin {
     return flow.overruns();
   }
 
+  /** See {@link ShardFlow#lastLargeEpoch}. It queues nothing. */
+  public long lastLargeEpoch() {
+    return flow.lastLargeEpoch();
+  }
+
   /** It queues nothing. */
   public Optional<Eviction.Pinned> pinned() {
     return caches.pinned();

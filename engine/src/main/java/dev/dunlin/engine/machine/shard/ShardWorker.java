@@ -31,6 +31,7 @@ import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -282,15 +283,27 @@ public final class ShardWorker {
       long[] neededAfter,
       long firstLive,
       long firstFeedEpoch) {
-    Connection next = new Connection(exchangeSender, ring, neededAfter, firstFeedEpoch);
+    connect(new Connection(exchangeSender, ring, neededAfter, firstFeedEpoch), firstLive, false);
+  }
+
+  /**
+   * Begins to run beside its owner, from the cut at which it was opened. The sender gets all that
+   * it sends, with no row left out. Every file that it is offered is the owner's.
+   */
+  public void connectAsCopy(ExchangeSender exchangeSender, Ring ring, long cut, long firstLive) {
+    long[] neededAfter = new long[ring.roster().shards().size()];
+    Arrays.fill(neededAfter, cut);
+    connect(new Connection(exchangeSender, ring, neededAfter, cut + 1), firstLive, true);
+  }
+
+  private void connect(Connection next, long firstLive, boolean isCopy) {
     sender.announce(next);
     turns.submit(() -> {
       questions.dropAll();
-      // A shadow feeds nobody, and saves nothing.
-      firstOwnEpoch = Math.max(firstLive, firstFeedEpoch);
+      firstOwnEpoch = isCopy ? Long.MAX_VALUE : Math.max(firstLive, next.firstFeedEpoch);
       sender.connect(next);
       catchUp.begin(firstLive);
-      flow.beginTerm(firstLive, firstFeedEpoch == Long.MAX_VALUE);
+      flow.beginTerm(firstLive, isCopy);
     });
   }
 

@@ -15,6 +15,7 @@ import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
@@ -51,6 +52,7 @@ public final class Epochs {
   private final Ring ring;
   private final boolean isActive;
   private final LocalShards localShards;
+  private final Spares spares;
   private final CatalogHistory catalogHistory;
   private final InputLog log;
   private final ShardWorker.ExchangeSender exchangeSender;
@@ -79,6 +81,7 @@ public final class Epochs {
   public Epochs(
       Ring ring,
       LocalShards localShards,
+      Spares spares,
       InputLog log,
       ShardWorker.ExchangeSender trees,
       Pace pace,
@@ -92,6 +95,7 @@ public final class Epochs {
     this.straggling = straggling;
     this.ring = ring;
     this.localShards = localShards;
+    this.spares = spares;
     this.log = log;
     exchangeSender = pace.batching(trees);
     this.pace = pace;
@@ -102,7 +106,7 @@ public final class Epochs {
     KeptChanges keptChanges = new KeptChanges();
     expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
     diskFull = new DiskFullPolicy(catalogHistory, pace, resourcePressure, expiry, keptChanges);
-    handshake = new Handshake(ring, localShards, log, exchangeSender);
+    handshake = new Handshake(ring, localShards, spares, log, exchangeSender);
     writeRoute = new WriteRoute(localShards, exchangeSender, gateways, this::canJudge);
     closer =
         new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
@@ -328,6 +332,8 @@ public final class Epochs {
     replay = new LogApplier(ring, localShards, log, resourcePressure, pace, handshake, found);
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
+      long resentAfter = found.neededAfter().values()[ring.indexOf(ring.shard(id).first())];
+      spares.resumed(id, resentAfter, found.firstLive());
       sources.put(
           id,
           new BarrierSource(

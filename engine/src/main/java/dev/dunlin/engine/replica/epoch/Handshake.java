@@ -8,6 +8,7 @@ import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class Handshake {
 
   private final Ring ring;
   private final LocalShards localShards;
+  private final Spares spares;
   private final InputLog log;
   private final ShardWorker.ExchangeSender exchangeSender;
   private final Map<ShardId, Long> surveyedCuts = new HashMap<>();
@@ -30,9 +32,14 @@ final class Handshake {
   private final Map<ShardId, Long> openEpochs = new HashMap<>();
 
   Handshake(
-      Ring ring, LocalShards localShards, InputLog log, ShardWorker.ExchangeSender exchangeSender) {
+      Ring ring,
+      LocalShards localShards,
+      Spares spares,
+      InputLog log,
+      ShardWorker.ExchangeSender exchangeSender) {
     this.ring = ring;
     this.localShards = localShards;
+    this.spares = spares;
     this.log = log;
     this.exchangeSender = exchangeSender;
   }
@@ -77,7 +84,8 @@ final class Handshake {
               catalogHistory.current(),
               openEpoch(id),
               lastCut,
-              log.lastInputEpoch(id)));
+              log.lastInputEpoch(id),
+              spares.heardThrough(id)));
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.dunlin.engine.replica.epoch;
 
 import static dev.dunlin.core.Invariants.check;
 
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
@@ -16,7 +15,7 @@ import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -125,13 +124,12 @@ final class LogApplier {
       EpochCatalog epochCatalog = catalogHistory.rulesAt(epoch).orElseThrow();
       switch (entry) {
         case Entry.Input input -> {
-          boolean isOfFormat4 = input.stamp() <= ring.roster().histories().lastOfFormat4();
           boolean isReplayed = epoch < handshake.openEpoch(id);
           if (!isReplayed && Command.isOfPiece(input.payload())) {
             localShards.expectReply();
           }
           localShard.take(
-              isOfFormat4 ? Command.asOfFormat4(input.payload()) : input.payload(),
+              Step.Input.of(input, ring.roster().histories()).command().array(),
               epochCatalog,
               isReplayed);
           if (!Command.isCut(input.payload())) {
@@ -144,18 +142,12 @@ final class LogApplier {
           if (epoch - localShard.finished() > (isTight ? TIGHT_LEAD_EPOCHS_MAX : LEAD_EPOCHS_MAX)) {
             return;
           }
-          List<Long> winners = List.of();
-          List<RelationId> widened = List.of();
-          if (localShard.hasPrepares() || !epochCatalog.catalog().preparedTables().isEmpty()) {
-            if (catalogHistory.current() == epoch) {
-              // Only the epoch's own barrier says which of them count.
-              return;
-            }
-            winners = catalogHistory.winnersOf(epoch).orElseThrow();
-            widened = catalogHistory.widenedIn(epoch);
+          Optional<Step.Close> close =
+              Step.Close.of(epoch, localShard.hasPrepares(), catalogHistory);
+          if (close.isEmpty()) {
+            return;
           }
-          localShard.close(
-              epochCatalog, new Step.Close(epoch, catalogHistory.isCut(epoch), winners, widened));
+          localShard.close(epochCatalog, close.get());
         }
       }
       log.pop(id);

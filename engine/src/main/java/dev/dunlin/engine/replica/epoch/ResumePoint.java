@@ -19,8 +19,8 @@ import java.util.stream.IntStream;
  *
  * @param safeCut the highest cut that anybody has evidence was safe. Every shard has it on disk,
  *     and nobody has thrown away a log record or an exchange message that comes after it
- * @param neededAfter for each shard of the ring, the last epoch whose exchange messages it has no
- *     need of
+ * @param neededAfter for each shard of the ring, the last epoch whose exchange messages none of its
+ *     runners needs
  * @param newestFinished the last epoch that any shard has finished
  * @param barriersAfter the last epoch whose barrier no node needs
  * @param firstLive the first epoch that no shard had closed
@@ -42,7 +42,7 @@ record ResumePoint(
     long lastInputEpoch,
     List<Integer> outdated,
     Set<Integer> vetoers) {
-  private static final List<Type> TYPES = Collections.nCopies(7, Type.BIGINT);
+  private static final List<Type> TYPES = Collections.nCopies(8, Type.BIGINT);
 
   /** A node may still lack the feeds of so many epochs that every running shard has finished. */
   private static final long FEED_LAG_EPOCHS = 2;
@@ -66,6 +66,7 @@ record ResumePoint(
    * @param current the epoch whose barrier its node waits for
    * @param lastCut the last epoch that its holders have a delta for. A delta waits for that epoch's
    *     barrier, so every shard had closed it
+   * @param sparesHeardThrough the last epoch of which all its spares have the rows
    */
   static List<Section> report(
       int ringIndex,
@@ -74,7 +75,8 @@ record ResumePoint(
       long current,
       long openEpoch,
       long lastCut,
-      long lastInputEpoch) {
+      long lastInputEpoch,
+      long sparesHeardThrough) {
     return List.of(
         new Section(
             0,
@@ -89,7 +91,8 @@ record ResumePoint(
                     current,
                     openEpoch,
                     lastCut,
-                    lastInputEpoch)
+                    lastInputEpoch,
+                    sparesHeardThrough)
                 .build()));
   }
 
@@ -97,10 +100,12 @@ record ResumePoint(
     Batch rows = sections.getFirst().rows();
     long[] ringIndexes = longs(rows, 0);
     long[] finished = longs(rows, 2);
+    long[] sparesHeardThrough = longs(rows, 7);
     long safeCut = Arrays.stream(longs(rows, 1)).max().orElseThrow();
     long[] neededAfter = new long[rows.size()];
     for (int row = 0; row < rows.size(); row++) {
-      neededAfter[(int) ringIndexes[row]] = Math.max(safeCut, finished[row]);
+      neededAfter[(int) ringIndexes[row]] =
+          Math.max(safeCut, Math.min(finished[row], sparesHeardThrough[row]));
     }
     long barriersAfter = Math.max(safeCut, Arrays.stream(longs(rows, 3)).min().orElseThrow() - 1);
     long[] open = longs(rows, 4);

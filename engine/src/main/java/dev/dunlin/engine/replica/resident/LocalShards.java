@@ -28,6 +28,7 @@ import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.LsmTree;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -233,20 +234,18 @@ public final class LocalShards {
     warm.setSlack(isPrompt && haveSlack());
   }
 
-  /** Keeps what is still of use under a new roster, and makes room for what is new. */
-  public void adopt(Ring ring, NodeId self) {
+  /**
+   * Keeps what is still of use under a new roster, and makes room for what is new.
+   *
+   * @param copies the shards and halves that it is to run beside their owners
+   */
+  public void adopt(Ring ring, NodeId self, Collection<Shard> copies) {
     listener = null;
     boolean keepsHistory = history == ring.roster().histories().current();
     long sharedEpoch = enter(ring.roster().histories());
     shards.clear();
-    for (Shard shard : ring.keptBy(self)) {
-      if (shard.owner().equals(self) || shard.successor().equals(Optional.of(self))) {
-        shards.put(shard.id(), shard);
-      }
-      if (shard.owner().equals(self) && shard.splitting()) {
-        shard.halves().forEach(half -> shards.put(half.id(), half));
-      }
-    }
+    Stream.concat(ring.ownedBy(self).stream(), copies.stream())
+        .forEach(shard -> shards.put(shard.id(), shard));
     localShards
         .values()
         .removeIf(localShard -> {

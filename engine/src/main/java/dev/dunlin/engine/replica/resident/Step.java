@@ -6,8 +6,13 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.log.Entry;
+import dev.dunlin.overlay.Histories;
 import dev.dunlin.tree.SectionCodec;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One thing that a running shard is given, or has done. A shard's state follows from its steps
@@ -17,14 +22,38 @@ public sealed interface Step {
   long epoch();
 
   /** A committed input of the log. */
-  record Input(long epoch, Bytes command) implements Step {}
+  record Input(long epoch, Bytes command) implements Step {
+    public static Input of(Entry.Input entry, Histories histories) {
+      boolean isOfFormat4 = entry.stamp() <= histories.lastOfFormat4();
+      return new Input(
+          entry.epoch(),
+          new Bytes(isOfFormat4 ? Command.asOfFormat4(entry.payload()) : entry.payload()));
+    }
+  }
 
   /**
    * The end of an epoch's inputs, with the attempts whose prepared pieces are to be applied, and
    * the tables to which those add columns.
    */
   record Close(long epoch, boolean isCut, List<Long> winners, List<RelationId> widened)
-      implements Step {}
+      implements Step {
+    /**
+     * The close of an epoch up to the current one. Empty if something was prepared in it and its
+     * barrier has yet to come, since only that says which attempts count.
+     */
+    public static Optional<Close> of(long epoch, boolean hasPrepares, CatalogHistory history) {
+      boolean isCut = history.isCut(epoch);
+      if (!hasPrepares
+          && history.rulesAt(epoch).orElseThrow().catalog().preparedTables().isEmpty()) {
+        return Optional.of(new Close(epoch, isCut, List.of(), List.of()));
+      }
+      return history.current() == epoch
+          ? Optional.empty()
+          : Optional.of(
+              new Close(
+                  epoch, isCut, history.winnersOf(epoch).orElseThrow(), history.widenedIn(epoch)));
+    }
+  }
 
   /** All rows of one route and epoch that are for this shard. */
   record Delivery(long epoch, int route, List<Section> sections) implements Step {}

@@ -46,15 +46,15 @@ final class Mirror {
   }
 
   /** Ends a frame, which holds the rows of the owner's whole range. */
-  MigrationMessage.Frame takeFrame() {
+  ReplicaMessage.Frame takeFrame() {
     List<Step> steps = gathered;
     gathered = new ArrayList<>();
-    return new MigrationMessage.Frame(range.id(), attempt, stream, after, sequence++, steps);
+    return new ReplicaMessage.Frame(range.id(), attempt, stream, after, sequence++, steps);
   }
 
   /** The same frame, less the rows that are for the other half. Any thread may call. */
-  MigrationMessage.Frame narrow(MigrationMessage.Frame frame) {
-    return new MigrationMessage.Frame(
+  ReplicaMessage.Frame narrow(ReplicaMessage.Frame frame) {
+    return new ReplicaMessage.Frame(
         frame.shard(),
         attempt,
         stream,

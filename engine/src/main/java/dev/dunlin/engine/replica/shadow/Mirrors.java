@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * a migration replica, and a stream may end at any time: the migration replica then starts over.
  * Used on the event loop.
  */
-final class Mirrors implements LocalShards.Tap {
+final class Mirrors {
   /**
    * A migration replica that the roster allows: its range and node, and the owned shard that it
    * copies.
@@ -29,12 +29,12 @@ final class Mirrors implements LocalShards.Tap {
 
   private final Environment environment;
   private final LocalShards localShards;
-  private final MigrationReplicas.Post post;
+  private final Post post;
   private final Map<ShardId, Allowed> allowed = new HashMap<>();
   private final Map<ShardId, Stream> streams = new TreeMap<>();
   private boolean flushQueued;
 
-  Mirrors(Environment environment, LocalShards localShards, MigrationReplicas.Post post) {
+  Mirrors(Environment environment, LocalShards localShards, Post post) {
     this.environment = environment;
     this.localShards = localShards;
     this.post = post;
@@ -61,7 +61,7 @@ final class Mirrors implements LocalShards.Tap {
     streams.clear();
   }
 
-  void receive(NodeId from, MigrationMessage.Request request) {
+  void receive(NodeId from, ReplicaMessage.Request request) {
     Allowed shadow = allowed.get(request.shard());
     if (shadow == null || !shadow.node().equals(from)) {
       return;
@@ -80,8 +80,7 @@ final class Mirrors implements LocalShards.Tap {
     }
   }
 
-  @Override
-  public void took(LocalShard localShard, Step step) {
+  void took(LocalShard localShard, Step step) {
     for (Stream stream : streams.values()) {
       if (stream.source().equals(localShard)) {
         stream.mirror().add(step);
@@ -90,8 +89,7 @@ final class Mirrors implements LocalShards.Tap {
     }
   }
 
-  @Override
-  public boolean awaitsCutAfter(long safeCut) {
+  boolean awaitsCutAfter(long safeCut) {
     for (Stream stream : streams.values()) {
       if (stream.mirror().after > safeCut) {
         return true;
@@ -130,7 +128,7 @@ final class Mirrors implements LocalShards.Tap {
   }
 
   private void send(Allowed shadow, Mirror mirror) {
-    MigrationMessage.Frame frame = mirror.takeFrame();
+    ReplicaMessage.Frame frame = mirror.takeFrame();
     boolean isWhole = shadow.range().id().equals(shadow.source());
     environment
         .offload()

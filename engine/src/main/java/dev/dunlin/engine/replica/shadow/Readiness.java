@@ -3,12 +3,12 @@ package dev.dunlin.engine.replica.shadow;
 import java.util.OptionalLong;
 
 /**
- * Judges when a migration replica may take over without anybody noticing: once it has kept up with
- * the owner for a while. That covers empty caches, code that is yet to be compiled and a busy
- * machine alike. It affects only speed.
+ * Judges when a replica may take over without anybody noticing: once it has kept up with the owner
+ * for a while. That covers empty caches, code that is yet to be compiled and a busy machine alike.
+ * It affects only speed.
  */
 final class Readiness {
-  /** A migration replica keeps up if it finishes each epoch no later than this after the owner. */
+  /** A replica keeps up if it finishes each epoch no later than this after the owner. */
   private static final long LAG_MILLIS_MIN = 100;
 
   /** On a noisy machine that may never be so. The limit grows to this, by 1 ms in every 50. */
@@ -28,14 +28,17 @@ final class Readiness {
   private boolean isLevel;
   private boolean isSteady;
 
-  /**
-   * The migration replica has the files, which may have taken hours to copy, and asks for a stream.
-   */
+  /** A move waits for the replica, which has the files. Those may have taken hours to copy. */
   void asked(long nowMillis) {
     askedAtMillis = OptionalLong.of(askedAtMillis.orElse(nowMillis));
   }
 
-  /** The migration replica is not running. */
+  /** No move waits for the replica, so no patience runs out. */
+  void notAsked() {
+    askedAtMillis = OptionalLong.empty();
+  }
+
+  /** The replica is not running. */
   void stopped(long nowMillis) {
     behindAtMillis = nowMillis;
     isLevel = false;

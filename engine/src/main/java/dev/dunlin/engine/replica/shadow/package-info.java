@@ -1,6 +1,7 @@
 /**
- * Planned moves. A successor, or a half of a splitting shard, runs as a <em>migration replica</em>
- * of the owner's shard before it takes over, so it then has nothing to replay and its caches are
- * full.
+ * Copies of shards that run beside their owners, so that they have nothing to replay when they take
+ * over, and their caches are full. A <em>spare</em> reads its own log and has its own place in the
+ * trees, where it races the owner. A <em>migration replica</em> is fed by the owner, for a planned
+ * move or a split.
  */
 package dev.dunlin.engine.replica.shadow;

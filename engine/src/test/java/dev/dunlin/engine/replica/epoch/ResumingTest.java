@@ -109,7 +109,8 @@ class ResumingTest {
                         reports[index].current(),
                         reports[index].openEpoch(),
                         reports[index].lastCut(),
-                        /* lastInputEpoch= */ 0)
+                        /* lastInputEpoch= */ 0,
+                        /* sparesHeardThrough= */ Long.MAX_VALUE)
                     .getFirst())
             .toList();
     return ResumePoint.of(

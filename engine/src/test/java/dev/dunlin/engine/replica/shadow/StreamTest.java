@@ -33,7 +33,8 @@ class StreamTest {
           true);
 
   private final Mirror mirror = new Mirror(WHOLE, 1, 2, 10);
-  private final MigrationBacklog backlog = new MigrationBacklog(2, mirror.after);
+  private final FrameOrder frames = new FrameOrder();
+  private final Backlog backlog = new Backlog(mirror.after);
 
   @Test
   void theEpochThatWasOpenIsLeftOutButNotItsBarrier() {
@@ -46,17 +47,17 @@ class StreamTest {
 
   @Test
   void framesThatComeLateOrTwiceAreTakenOnceAndInOrder() {
-    MigrationMessage.Frame first = frame(input(12));
-    MigrationMessage.Frame second =
+    ReplicaMessage.Frame first = frame(input(12));
+    ReplicaMessage.Frame second =
         frame(new Step.Close(12, true, List.of(7L), List.of()), input(13));
     add(second, 100);
     add(second, 200);
     assertThat(backlog.peekLogged()).isNull();
-    assertThat(backlog.gapMillis(900)).isEqualTo(800);
+    assertThat(frames.gapMillis(900)).isEqualTo(800);
 
     add(first, 1000);
     add(first, 1000);
-    assertThat(backlog.gapMillis(9000)).isZero();
+    assertThat(frames.gapMillis(9000)).isZero();
     List<Step> taken = new ArrayList<>();
     for (Step step = backlog.peekLogged(); step != null; step = backlog.peekLogged()) {
       taken.add(step);
@@ -127,17 +128,17 @@ class StreamTest {
     return new Step.Input(epoch, new Bytes(new byte[] {(byte) epoch}));
   }
 
-  private MigrationMessage.Frame frame(Step... steps) {
+  private ReplicaMessage.Frame frame(Step... steps) {
     List.of(steps).forEach(mirror::add);
     return sent(mirror.takeFrame());
   }
 
-  private static MigrationMessage.Frame sent(MigrationMessage.Frame frame) {
-    return (MigrationMessage.Frame)
-        MigrationMessage.read(new WireReader(WireWriter.encode(frame::write)));
+  private static ReplicaMessage.Frame sent(ReplicaMessage.Frame frame) {
+    return (ReplicaMessage.Frame)
+        ReplicaMessage.read(new WireReader(WireWriter.encode(frame::write)));
   }
 
-  private void add(MigrationMessage.Frame frame, long nowMillis) {
-    backlog.add(frame.sequence(), frame.steps(), nowMillis);
+  private void add(ReplicaMessage.Frame frame, long nowMillis) {
+    frames.add(frame, nowMillis, step -> backlog.add(step, nowMillis));
   }
 }

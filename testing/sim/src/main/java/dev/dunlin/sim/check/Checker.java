@@ -39,6 +39,7 @@ public final class Checker {
 
   private final Model model = new Model();
   private final QueryChanges queries = new QueryChanges(model, this);
+  private final CutAudit cuts = new CutAudit();
   private final Doubts doubts = new Doubts();
   private final Cluster cluster;
   private final Map<Machine, DiskAudit> disks = new LinkedHashMap<>();
@@ -55,6 +56,9 @@ public final class Checker {
     this.cluster = cluster;
     cluster.watchMachines(machine -> disks.put(machine, new DiskAudit(machine.log())));
     cluster.rosters().watch(this::adopted);
+    if (cluster.layout().nodesPerShard() > 1) {
+      cluster.watchCuts(cuts::add);
+    }
     cluster.rosters().watch(new Continuity(cluster, this::tally)::adopted);
   }
 
@@ -255,6 +259,10 @@ public final class Checker {
   public void compareResults() {
     deferred.forEach(Runnable::run);
     deferred.clear();
+    cuts.compare();
+    if (cuts.mostCopies() >= COPIES) {
+      tally("checks of three runners' stores");
+    }
   }
 
   void atEnd(Runnable check) {

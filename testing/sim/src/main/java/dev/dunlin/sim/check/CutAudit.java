@@ -22,9 +22,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Compares what operators have stored between two cuts, on a shard's owner, its shadows, its
- * replays and its two halves. Each store must add up to the same rows, unless its operator has
- * halted. The numbers of stores follow docs/internals/formats.md.
+ * Compares what operators have stored between two cuts, on a shard's owner, its copies, its replays
+ * and its two halves. Each store must add up to the same rows, unless its operator has halted. The
+ * numbers of stores follow docs/internals/formats.md.
  */
 public final class CutAudit {
   private static final int KIND_SHIFT = 56;
@@ -65,6 +65,11 @@ public final class CutAudit {
         .add(digests);
   }
 
+  /** The most copies that it has of one shard's span. */
+  public int mostCopies() {
+    return copies.values().stream().mapToInt(List::size).max().orElse(0);
+  }
+
   /** Throws if any two copies differ. */
   public void compare() {
     copies.forEach((span, all) -> {
@@ -97,7 +102,8 @@ public final class CutAudit {
     stores.removeIf(store -> haltedOperators.contains(store >>> PART_BITS));
     for (long store : stores) {
       if (!one.getOrDefault(store, 0L).equals(other.getOrDefault(store, 0L))) {
-        throw new AssertionError("two copies of %s differ in store %x".formatted(span, store));
+        throw Invariant.RUNNERS_AGREE.violated(
+            "two copies of %s differ in store %x".formatted(span, store));
       }
     }
   }

@@ -6,6 +6,11 @@ import java.util.function.Supplier;
 public enum Invariant {
   /** Each version that is read or given equals a recomputation over the inputs up to it. */
   RESULT_EQUALS_RECOMPUTATION,
+  /**
+   * All that run a shard store the same between two cuts, for each operator that has not halted.
+   */
+  RUNNERS_AGREE,
+
   /** A subscriber's versions only go up, and a read is at no lower version than it asked for. */
   VERSIONS_ONLY_GO_UP,
   /** A subscriber is told to delete only rows that it has, and to replace only keys that it has. */

@@ -30,6 +30,7 @@ public final class Machine {
   private @Nullable NodeProcess process;
 
   private Speed speed = Speed.UNLIMITED;
+  private double load;
   private long heapBytes = 2L << 30;
   private long diskBytes = UNBOUNDED;
   private long reserveBytes = 64L << 20;
@@ -100,6 +101,15 @@ public final class Machine {
   /** Applies at once, and to its later processes too. */
   public void setSpeed(Speed next) {
     speed = next;
+  }
+
+  /** The part of its cores that all programs on it use. */
+  public void setLoad(double part) {
+    load = part;
+  }
+
+  double load() {
+    return load;
   }
 
   public Speed speed() {

@@ -23,12 +23,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -124,6 +127,7 @@ public final class NodeProcess {
   /** What to tell each client that waits here, if the process dies. */
   private final Set<Runnable> connections = new LinkedHashSet<>();
 
+  private Predicate<byte[]> ignored = _ -> false;
   private long clockOffsetMillis;
   private long collectorMillis;
   private long rosterNumber;
@@ -182,7 +186,7 @@ public final class NodeProcess {
             random.split(),
             () -> cluster.calendar().plus(machine.calendarError()),
             () -> cpu.totalMillis() / workers.size(),
-            () -> 0,
+            machine::load,
             () -> collectorMillis,
             new Observer());
     engine = new Engine(origin, environment, layout.settings());
@@ -219,6 +223,11 @@ public final class NodeProcess {
   /** What its workers have read of checkpoint files. */
   public long workerReadBytes() {
     return workerReadBytes;
+  }
+
+  /** How far the shard that it runs as a spare is behind its owner. Empty unless it runs one. */
+  public OptionalLong spareLagMillis() {
+    return engine.spareLagMillis();
   }
 
   public Room room() {
@@ -282,11 +291,15 @@ public final class NodeProcess {
 
   /** Its meters halt an operator from now on. Those of another process, or of a replay, do not. */
   public void bar(int operator) {
+    bar(other -> other == operator);
+  }
+
+  public void bar(IntPredicate operators) {
     meters =
         new MeterHost(MeterHost.current().statementMemory()) {
           @Override
           public boolean isBarred(int other) {
-            return other == operator;
+            return operators.test(other);
           }
         };
   }
@@ -336,6 +349,11 @@ public final class NodeProcess {
     linkBacklogBytes = bytes;
   }
 
+  /** From now on it drops these messages, and their senders are not told. */
+  public void ignore(Predicate<byte[]> messages) {
+    ignored = messages;
+  }
+
   public void moveClock(long millis) {
     clockOffsetMillis += millis;
   }
@@ -362,7 +380,7 @@ public final class NodeProcess {
     if (message[0] == MEMBERSHIP_TAG) {
       membershipMail.pass(
           () -> membershipThread.execute(() -> engine.receiveControl(from.address(), message)));
-    } else {
+    } else if (!ignored.test(message)) {
       eventLoop.execute(() -> {
         cpu.spend(message.length * machine.speed().receivedByteNanos());
         engine.receive(from.address(), message);

@@ -2,73 +2,68 @@ package dev.dunlin.engine.replica.shadow;
 
 import static dev.dunlin.core.Invariants.check;
 
-import dev.dunlin.core.Bytes;
-import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.overlay.Ring;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a copy of a shard beside its owner, from the owner's steps. The copy answers nobody, saves
- * nothing, and only keeps what it would have sent. So if the roster makes this node the owner, the
- * copy is a shard like any other that has lived through a change of routing terms.
+ * Runs a copy of a shard beside its owner. The copy answers no request and saves nothing, and keeps
+ * all that it sends or would have sent. So if the roster makes this node the owner, the copy is a
+ * shard like any other that has lived through a change of routing terms.
  *
  * <pre>
- * asking      for a stream, once this node has the catalog
- * gathering   steps, until the stream covers all that follows a completed checkpoint
+ * waiting     for its {@link StepSource} to begin a backlog
+ * gathering   steps, until the backlog covers all that follows a completed checkpoint
  * running     from that cut: first the steps that have gathered, and then each as it comes
  * </pre>
  *
  * <p>Whatever goes wrong, it starts over. Nothing that the cluster promises rests on it.
  */
-final class MigrationReplica {
-  private static final long REQUEST_MILLIS = 300;
+final class ShardReplica {
   private static final long REPORT_MILLIS = 5_000;
   private static final long OWNER_LAG_MILLIS_MAX = 700;
-  private static final long GAP_MILLIS_MAX = 2_000;
+
+  /** If an owner has halted the same operator, a suspension is logged well within this time. */
+  private static final long HALTED_MILLIS_MAX = 3_000;
 
   /** Enough to keep its worker busy, and too few to hold up a live shard on the same thread. */
   private static final int LEAD_EPOCHS_MAX = 12;
 
+  final StepSource source;
   private final ShardId id;
   private final Environment environment;
   private final LocalShards localShards;
   private final CatalogHistory catalogHistory;
-  private final MigrationReplicas.Post post;
   private final Readiness readiness = new Readiness();
   private final NavigableMap<Long, EpochCatalog> rulesByEpoch = new TreeMap<>();
   private LocalShard localShard;
   private long reportAtMillis;
-  private long attempt;
-  private long requestAtMillis;
-  private @Nullable MigrationBacklog backlog;
+  private OptionalLong haltedSinceMillis = OptionalLong.empty();
+  private @Nullable Backlog backlog;
   private boolean isOpened;
   private boolean isConnected;
 
-  MigrationReplica(
-      ShardId id, Environment environment, LocalShards localShards, MigrationReplicas.Post post) {
+  ShardReplica(ShardId id, StepSource source, Environment environment, LocalShards localShards) {
     this.id = id;
+    this.source = source;
     this.environment = environment;
     this.localShards = localShards;
-    this.post = post;
     catalogHistory = localShards.catalogHistory();
     localShard = localShards.unopened(id);
-    attempt = environment.random().nextLong();
-    requestAtMillis = nowMillis();
   }
 
   boolean isReady(Urgency urgency) {
@@ -90,43 +85,36 @@ final class MigrationReplica {
     return isOpened && !readiness.isLevel();
   }
 
-  void tick(NodeId owner) {
-    if (!localShard.worker().admin().overruns().isEmpty()) {
-      // The owner may run that operator well, and its views must not be suspended for this.
-      startOver("a meter has halted an operator");
-    } else if (backlog != null && backlog.gapMillis(nowMillis()) > GAP_MILLIS_MAX) {
-      startOver("a message from the owner was lost");
-    }
-    if (backlog != null
-        && localShard.hasRun()
-        && !readiness.isLevel()
-        && nowMillis() >= reportAtMillis) {
-      reportAtMillis = nowMillis() + REPORT_MILLIS;
-      log(
-          "is %d ms behind its owner"
-              .formatted(backlog.lagMillis(localShard.finished(), nowMillis())));
-    }
-    if (localShards.hasCatalog(id) && nowMillis() >= requestAtMillis) {
-      readiness.asked(nowMillis());
-      requestAtMillis = nowMillis() + REQUEST_MILLIS;
-      post.prepare(owner, new MigrationMessage.Request(id, attempt)).run();
-    }
+  /** How long ago the owner finished the first epoch that the copy has not. Empty until it runs. */
+  OptionalLong lagMillis() {
+    return backlog != null && isConnected
+        ? OptionalLong.of(backlog.lagMillis(localShard.finished(), nowMillis()))
+        : OptionalLong.empty();
   }
 
-  void receive(MigrationMessage.Frame frame, long backlogBytesMax) {
-    if (frame.attempt() != attempt) {
-      return;
+  long backlogBytes() {
+    return backlog == null ? 0 : backlog.bytes();
+  }
+
+  /** {@code isAwaited} says whether the roster is to make it an owner once it is ready. */
+  void tick(boolean isAwaited) {
+    haltedSinceMillis =
+        hasHalts() ? OptionalLong.of(haltedSinceMillis.orElse(nowMillis())) : OptionalLong.empty();
+    if (nowMillis() - haltedSinceMillis.orElse(nowMillis()) > HALTED_MILLIS_MAX) {
+      // The owner runs that operator well, and its views must not be suspended for this.
+      startOver("a meter has halted an operator");
     }
-    if (backlog == null) {
-      backlog = new MigrationBacklog(frame.stream(), frame.after());
+    source.fault().ifPresent(this::startOver);
+    if (lagMillis().isPresent() && !readiness.isLevel() && nowMillis() >= reportAtMillis) {
+      reportAtMillis = nowMillis() + REPORT_MILLIS;
+      log("is %d ms behind its owner".formatted(lagMillis().orElseThrow()));
     }
-    if (backlog.stream != frame.stream()) {
-      startOver("the owner has begun another stream");
-    } else if (backlog.bytes() > backlogBytesMax) {
-      startOver("it is too far behind");
-    } else {
-      backlog.add(frame.sequence(), frame.steps(), nowMillis());
+    if (!isAwaited) {
+      readiness.notAsked();
+    } else if (localShards.hasCatalog(id)) {
+      readiness.asked(nowMillis());
     }
+    source.tick();
   }
 
   /** Does all that can be done now. */
@@ -134,15 +122,18 @@ final class MigrationReplica {
     if (!localShard.equals(localShards.localShard(id))) {
       startOver("its files were damaged or have gone");
     }
-    MigrationBacklog steps = backlog;
+    Backlog steps = source.gather();
+    backlog = steps;
     if (steps == null) {
       return;
     }
-    takeBarriers(steps);
     keepRules(steps);
     if (localShard.hasRun()) {
       if (!isConnected) {
-        connect(steps, ring);
+        isConnected = true;
+        localShard
+            .worker()
+            .connectAsCopy(new Output(steps), ring, localShard.closed(), catalogHistory.current());
       }
       run(steps);
       return;
@@ -158,22 +149,23 @@ final class MigrationReplica {
     }
   }
 
-  /** A node that owns no shard is not in the trees, and so hears no barrier of its own. */
-  private void takeBarriers(MigrationBacklog steps) {
-    while (localShards.owned().isEmpty()) {
-      Optional<List<Bytes>> notices = steps.takeBarrier(catalogHistory.current());
-      if (notices.isEmpty()) {
-        return;
-      }
-      localShards.plan(() -> catalogHistory.close(notices.get()));
-    }
+  void startOver(String why) {
+    log("starts over, because " + why);
+    source.startOver();
+    rulesByEpoch.clear();
+    localShard = localShards.unopened(id);
+    haltedSinceMillis = OptionalLong.empty();
+    backlog = null;
+    isOpened = false;
+    isConnected = false;
+    readiness.stopped(nowMillis());
   }
 
   /**
-   * The catalog history forgets all but the last seconds, and a migration replica with cold caches
-   * may lag further.
+   * The catalog history forgets all but the last seconds, and a copy with cold caches may lag
+   * further.
    */
-  private void keepRules(MigrationBacklog steps) {
+  private void keepRules(Backlog steps) {
     rulesByEpoch.headMap(steps.droppedThrough(), true).clear();
     long first = (rulesByEpoch.isEmpty() ? steps.droppedThrough() : rulesByEpoch.lastKey()) + 1;
     for (long epoch = first; epoch <= catalogHistory.current(); epoch++) {
@@ -184,12 +176,12 @@ final class MigrationReplica {
     }
   }
 
-  private void run(MigrationBacklog steps) {
+  private void run(Backlog steps) {
     steps.dropThrough(localShard.finished());
     for (Step step = steps.peekLogged(); step != null && isDue(step); step = steps.peekLogged()) {
       check(
           step.epoch() == localShard.closed() + 1,
-          "a shadow got epoch %d after %d",
+          "a copy got epoch %d after %d",
           step.epoch(),
           localShard.closed());
       EpochCatalog epochCatalog = rulesByEpoch.get(step.epoch());
@@ -209,37 +201,32 @@ final class MigrationReplica {
       steps.popLogged();
     }
     deliver(steps);
-    readiness.measured(steps.lagMillis(localShard.finished(), nowMillis()), nowMillis());
+    if (hasHalts()) {
+      readiness.stopped(nowMillis());
+    } else {
+      readiness.measured(steps.lagMillis(localShard.finished(), nowMillis()), nowMillis());
+    }
   }
 
-  private void deliver(MigrationBacklog steps) {
+  private void deliver(Backlog steps) {
     for (Step.Delivery next = steps.takeDelivery(); next != null; next = steps.takeDelivery()) {
       localShard.deliver(next.route(), next.epoch(), next.sections());
     }
   }
 
-  private void connect(MigrationBacklog steps, Ring ring) {
-    isConnected = true;
-    long[] neededAfter = new long[ring.roster().shards().size()];
-    Arrays.fill(neededAfter, localShard.loadTarget());
-    ShardWorker.ExchangeSender exchangeSender =
-        new ShardWorker.ExchangeSender() {
-          @Override
-          public void send(ShardId shard, int route, long epoch, List<Section> sections) {
-            if (steps.equals(backlog)) {
-              steps.sent(route, epoch);
-              deliver(steps);
-            }
-          }
+  /** Whether it has halted something that no logged suspension has settled. */
+  private boolean hasHalts() {
+    return !localShard.worker().admin().overruns().isEmpty();
+  }
 
-          @Override
-          public void whenClear(Runnable task) {
-            task.run();
-          }
-        };
-    localShard
-        .worker()
-        .connect(exchangeSender, ring, neededAfter, catalogHistory.current(), Long.MAX_VALUE);
+  /**
+   * Only an owner's meter may halt a view. And if the owner floods, subscribers must stop just
+   * there, since they go on from the rows that it keeps. So the copy leaves to the owner all that
+   * it has halted, and every epoch that comes near to a flood. Its worker publishes both before it
+   * hands over the messages.
+   */
+  private boolean mayRace(long epoch) {
+    return !hasHalts() && epoch > localShard.worker().admin().lastLargeEpoch();
   }
 
   private boolean isDue(Step step) {
@@ -247,22 +234,39 @@ final class MigrationReplica {
         <= Math.min(catalogHistory.current(), localShard.finished() + LEAD_EPOCHS_MAX);
   }
 
-  private void startOver(String why) {
-    log("starts over, because " + why);
-    rulesByEpoch.clear();
-    localShard = localShards.unopened(id);
-    attempt = environment.random().nextLong();
-    backlog = null;
-    isOpened = false;
-    isConnected = false;
-    readiness.stopped(nowMillis());
-  }
-
   private void log(String news) {
-    environment.observer().log("the shadow of shard %d %s".formatted(id.number(), news));
+    environment.observer().log("its copy of shard %d %s".formatted(id.number(), news));
   }
 
   private long nowMillis() {
     return environment.eventLoop().nowMillis();
+  }
+
+  /** Takes what the copy sends, for as long as it runs from this backlog. */
+  private final class Output implements ShardWorker.ExchangeSender {
+    private final Backlog steps;
+
+    Output(Backlog steps) {
+      this.steps = steps;
+    }
+
+    @Override
+    public void send(ShardId shard, int route, long epoch, List<Section> sections) {
+      if (!steps.equals(backlog)) {
+        return;
+      }
+      if (mayRace(epoch)) {
+        source.offer(route, epoch, sections);
+      }
+      if (Routes.isForShards(route)) {
+        steps.sent(route, epoch);
+        deliver(steps);
+      }
+    }
+
+    @Override
+    public void whenClear(Runnable task) {
+      task.run();
+    }
   }
 }

@@ -1,0 +1,108 @@
+package dev.dunlin.engine.replica.shadow;
+
+import java.util.OptionalLong;
+import java.util.function.DoubleSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Says when a node is to stop running its spare, which then falls behind and is only kept warm from
+ * checkpoints. A spare costs as much CPU as an owner, and must not take that from the owners on its
+ * machine, or from its own event loop, which follows the log. It affects only speed.
+ *
+ * <p>All nodes of a machine see the same load. Each waits a random time before it acts on that, so
+ * they stop and start one by one, and as many run as the machine has room for.
+ */
+final class Rests {
+  /** Past this, one owner on the machine has the whole cluster lengthen its epochs. */
+  private static final double CROWDED_PART = 0.8;
+
+  /** A spare that starts needs more CPU than one that runs, since its caches are cold. */
+  private static final double ROOMY_PART = 0.6;
+
+  private static final long SAMPLE_MILLIS = 1_000;
+
+  /**
+   * A spare is of most use in a brief shortage, so only one of this many samples stops it. The
+   * random wait is up to as long, and a shard's standby waits as long again.
+   */
+  private static final int PATIENCE_SAMPLES = 10;
+
+  /** An event loop that runs under this part of its ticks is starved, as on a busy host. */
+  private static final double TICKS_PART_MIN = 0.8;
+
+  /** One pause spoils two samples at most. */
+  private static final int STARVED_SAMPLES = 3;
+
+  /** Each rest is twice as long as the last, between these bounds. */
+  private static final long REST_MILLIS_MIN = 15_000;
+
+  private static final long REST_MILLIS_MAX = 600_000;
+
+  private final DoubleSupplier machineLoad;
+  private final RandomGenerator random;
+  private final long tickMillis;
+  private OptionalLong sampledAtMillis = OptionalLong.empty();
+  private int ticks;
+  private int starvedSamples;
+
+  /** How many samples in a row have called for a change, and the random wait for that one. */
+  private int streak;
+
+  private int randomSamples;
+  private long restMillis;
+  private long changedAtMillis;
+  private boolean isResting;
+
+  Rests(DoubleSupplier machineLoad, RandomGenerator random, long tickMillis) {
+    this.tickMillis = tickMillis;
+    this.machineLoad = machineLoad;
+    this.random = random;
+  }
+
+  boolean isResting() {
+    return isResting;
+  }
+
+  /** Call at each tick, on a node that has a shard to run as a spare. */
+  void review(boolean isStandby, long nowMillis) {
+    long millis = nowMillis - sampledAtMillis.orElse(nowMillis);
+    ticks++;
+    if (sampledAtMillis.isPresent() && millis < SAMPLE_MILLIS) {
+      return;
+    }
+    boolean isStarved = ticks * tickMillis < TICKS_PART_MIN * (double) millis;
+    starvedSamples = isStarved ? starvedSamples + 1 : 0;
+    sampledAtMillis = OptionalLong.of(nowMillis);
+    ticks = 0;
+    double load = machineLoad.getAsDouble();
+    boolean callsForChange =
+        isResting
+            ? load < ROOMY_PART && !isStarved && nowMillis - changedAtMillis >= restMillis
+            : load > CROWDED_PART;
+    streak = callsForChange ? streak + 1 : 0;
+    if (streak == 1) {
+      randomSamples = random.nextInt(PATIENCE_SAMPLES);
+    }
+    if (isResting && streak > randomSamples) {
+      change(nowMillis);
+    } else if (starvedSamples >= STARVED_SAMPLES
+        || streak >= randomSamples + PATIENCE_SAMPLES * (isStandby ? 2 : 1)) {
+      begin(nowMillis);
+    }
+  }
+
+  /** The spare is to rest now. One that has long run well starts again with the shortest rest. */
+  void begin(long nowMillis) {
+    if (!isResting) {
+      boolean hasRunLong = nowMillis - changedAtMillis > REST_MILLIS_MAX;
+      restMillis = Math.clamp(hasRunLong ? 0 : 2 * restMillis, REST_MILLIS_MIN, REST_MILLIS_MAX);
+      change(nowMillis);
+    }
+  }
+
+  private void change(long nowMillis) {
+    isResting = !isResting;
+    changedAtMillis = nowMillis;
+    streak = 0;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.dunlin.engine.replica.shadow;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Environment;
+import dev.dunlin.overlay.Grid;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Runners;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows of other nodes' spares: where they are, and what those of its own shards still
+ * need. Nothing here ever waits for a spare. Used on the event loop.
+ */
+public final class Spares {
+  /** A spare repeats its need, so one that is silent for this long is resting or gone. */
+  private static final long NEED_MILLIS_MAX = 5_000;
+
+  private record Spare(ShardId shard, NodeId node) {}
+
+  private record Heard(ReplicaMessage.Need need, long atMillis) {}
+
+  private record Placed(NodeId self, Ring ring, Runners runners) {}
+
+  final ShardReplicas.Outbox out;
+  private final Post post;
+  private final Environment environment;
+  private final Loop clock;
+  private final Map<Spare, Heard> needs = new HashMap<>();
+
+  /** For each owned shard that has resumed in the present routing term. */
+  private final Map<ShardId, ReplicaMessage.Lead> leads = new HashMap<>();
+
+  private final Map<NodeId, Long> restingUntilMillis = new HashMap<>();
+
+  private volatile @Nullable Placed placed;
+
+  Spares(ShardReplicas.Outbox out, Post post, Environment environment) {
+    this.out = out;
+    this.post = post;
+    this.environment = environment;
+    clock = environment.eventLoop();
+  }
+
+  void adopt(Ring ring, NodeId self, Runners runners) {
+    placed = new Placed(self, ring, runners);
+    restingUntilMillis.keySet().removeIf(node -> runners.shardOf(node).isEmpty());
+    leads.values().removeIf(lead -> lead.routing() != ring.roster().routing());
+    needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
+  }
+
+  void suspend() {
+    placed = null;
+    leads.clear();
+  }
+
+  /** Whether any of this node's shards has one. Any thread may ask. */
+  public boolean hasAny() {
+    Placed now = placed;
+    return now != null && !now.runners().sparesOf(now.self()).isEmpty();
+  }
+
+  /**
+   * Sends a copy of an exchange message to the spares of the node that it is for. While the links
+   * are filling up it sends none, since a spare that takes nothing would make writes wait.
+   */
+  public void sendTo(NodeId owner, byte[] message) {
+    Placed now = placed;
+    if (now != null
+        && environment.network().waitingBytes() < environment.memory().congestedBytes() / 2) {
+      for (NodeId spare : now.runners().sparesOf(owner)) {
+        if (!isResting(spare)) {
+          out.send(spare, message);
+        }
+      }
+    }
+  }
+
+  /** The last epoch of which all spares of a shard have the rows, as far as they have said. */
+  public long heardThrough(ShardId shard) {
+    return recentNeeds()
+        .filter(need -> need.shard().equals(shard))
+        .mapToLong(ReplicaMessage.Need::heardThrough)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** An owned shard goes on in a new routing term. See {@link ReplicaMessage.Lead}. */
+  public void resumed(ShardId shard, long resentAfter, long firstLive) {
+    Placed now = placed;
+    if (now != null) {
+      lead(
+          new ReplicaMessage.Lead(shard, now.ring().roster().routing(), resentAfter, firstLive, 0));
+    }
+  }
+
+  /** An owned shard has finished an epoch. */
+  void finished(ShardId shard, long epoch) {
+    ReplicaMessage.Lead last = leads.get(shard);
+    if (last != null) {
+      lead(
+          new ReplicaMessage.Lead(
+              shard, last.routing(), last.resentAfter(), last.firstLive(), epoch));
+    }
+  }
+
+  void receive(NodeId from, ReplicaMessage.Need need) {
+    if (sparesOf(need.shard()).contains(from)) {
+      needs.put(new Spare(need.shard(), from), new Heard(need, clock.nowMillis()));
+    }
+  }
+
+  void receive(NodeId from, ReplicaMessage.Rest rest) {
+    restingUntilMillis.put(from, clock.nowMillis() + rest.millis());
+  }
+
+  /** Tells every runner that sends to the place of this node's spare. */
+  void announce(ReplicaMessage.Rest rest) {
+    Placed now = requireNonNull(placed);
+    NodeId owner = now.ring().shard(rest.shard()).owner();
+    post.prepare(owner, rest).run();
+    for (NodeId neighbour : new Grid(now.ring().roster()).neighbours(owner)) {
+      post.prepare(neighbour, rest).run();
+      now.runners().sparesOf(neighbour).forEach(spare -> post.prepare(spare, rest).run());
+    }
+  }
+
+  private boolean isResting(NodeId spare) {
+    Long untilMillis = restingUntilMillis.get(spare);
+    return untilMillis != null && clock.nowMillis() < untilMillis;
+  }
+
+  /** Whether some successor cannot be opened until a later cut is safe. */
+  boolean awaitsCutAfter(long safeCut) {
+    return !needs.isEmpty() && recentNeeds().anyMatch(need -> need.awaitedCut() > safeCut);
+  }
+
+  private void lead(ReplicaMessage.Lead lead) {
+    leads.put(lead.shard(), lead);
+    sparesOf(lead.shard()).forEach(spare -> post.prepare(spare, lead).run());
+  }
+
+  private Stream<ReplicaMessage.Need> recentNeeds() {
+    return needs.values().stream()
+        .filter(heard -> clock.nowMillis() - heard.atMillis() < NEED_MILLIS_MAX)
+        .map(Heard::need);
+  }
+
+  private List<NodeId> sparesOf(ShardId shard) {
+    Placed now = placed;
+    return now == null || !now.ring().has(shard)
+        ? List.of()
+        : now.runners().sparesOf(now.ring().shard(shard));
+  }
+}

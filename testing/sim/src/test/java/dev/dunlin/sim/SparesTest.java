@@ -1,0 +1,159 @@
+package dev.dunlin.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.engine.Settings;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.sim.check.CutAudit;
+import dev.dunlin.sim.client.Bystander;
+import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sim.world.Speed;
+import dev.dunlin.sim.world.Traffic;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Twelve nodes run four shards three times each, on two hops, while a bystander writes and checks
+ * every version. The tests harm the runners of the last shard.
+ */
+class SparesTest {
+  private static final long SECOND = 1_000_000;
+
+  /** The first byte of the trees' messages. */
+  private static final byte EXCHANGE_TAG = 4;
+
+  private final Console console = Console.withSpares(12, 2, Settings.DEFAULT);
+  private final Cluster cluster = console.cluster;
+  private final CutAudit audit = new CutAudit();
+  private final NodeProcess home = nodeOf(roster().shards().getFirst(), 0);
+  private final Shard shard = roster().shards().getLast();
+  private final NodeProcess owner = nodeOf(shard, 0);
+  private final NodeProcess standby = nodeOf(shard, 1);
+  private final NodeProcess third = nodeOf(shard, 2);
+  private final Bystander bystander;
+
+  SparesTest() {
+    cluster.watchCuts(audit::add);
+    Bystander.DEFINITIONS.forEach(sql -> console.define(home.database(), sql));
+    bystander = new Bystander(console.scheduler, home.database());
+    console.awaitUntil(() -> runningSpares().size() == 8);
+    console.scheduler.runFor(SECOND);
+  }
+
+  @AfterEach
+  void allResultsAreRightAndTheRunnersAgree() {
+    bystander.stopWriting();
+    console.awaitUntil(bystander::hasAllResults);
+    bystander.requireRightResults();
+    audit.compare();
+    assertThat(audit.mostCopies()).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void aNewOwnerGoesOnFromWhereTheOldOneDied() {
+    // A replay would begin at the last cut, which is then long ago.
+    long cut = owner.progress().get(shard.id());
+    third.machine().checkpoints().gate().shut();
+    console.scheduler.runFor(3 * SECOND);
+    long finished = owner.progress().get(shard.id());
+    assertThat(finished).isGreaterThan(cut + 30);
+
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    assertThat(console.scheduler.runUntil(() -> !standby.progress().isEmpty(), 5 * SECOND))
+        .isTrue();
+    assertThat(standby.progress().get(shard.id())).isGreaterThanOrEqualTo(finished - 1);
+    third.machine().checkpoints().gate().open();
+  }
+
+  @Test
+  void sparesThatLagLiveThroughTheDeathOfAnOwner() {
+    List<NodeProcess> others =
+        runningSpares().stream().filter(spare -> !spare.equals(standby)).toList();
+    // The death then finds rounds that the owners have ended and the spares have not.
+    third.ignore(SparesTest::isExchange);
+    console.scheduler.runFor(SECOND / 4);
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    third.ignore(_ -> false);
+
+    assertThat(console.scheduler.poll(() -> !runningSpares().containsAll(others), 10 * SECOND))
+        .as("some spare has started over")
+        .isFalse();
+    assertThat(third.spareLagMillis().orElseThrow()).isLessThan(100);
+  }
+
+  @Test
+  void aMeterThatHaltsOnlyASpareSuspendsNoView() {
+    // The spare would win every race.
+    owner.machine().setSpeed(Speed.USUAL.withRowNanos(500_000));
+    third.machine().setSpeed(Speed.USUAL.withRowNanos(500_000));
+    standby.bar(_ -> true);
+    console.awaitUntil(() -> standby.spareLagMillis().isEmpty());
+    assertThat(home.database().viewStates()).isEmpty();
+  }
+
+  @Test
+  void aSpareThatHasLostRowsStartsOverAndNoTermEnds() {
+    long routing = roster().routing();
+    third.ignore(SparesTest::isExchange);
+    console.scheduler.runFor(SECOND / 2);
+    third.ignore(_ -> false);
+    console.awaitUntil(() -> third.spareLagMillis().isEmpty());
+    console.awaitUntil(() -> third.spareLagMillis().orElse(Long.MAX_VALUE) == 0);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
+  void sparesRestWhileTheirMachinesAreCrowdedAndAreSentNoRows() {
+    double running = messagesInASecond();
+    cluster.machines().forEach(machine -> machine.setLoad(0.95));
+    console.awaitUntil(() -> runningSpares().isEmpty());
+    console.scheduler.runFor(SECOND);
+    assertThat(messagesInASecond()).isLessThan(running / 2);
+
+    cluster.machines().forEach(machine -> machine.setLoad(0.5));
+    console.awaitUntil(() -> runningSpares().size() == 8);
+  }
+
+  @Test
+  void aSpareWhoseEventLoopIsStarvedRestsAndThenHoldsUpNobody() {
+    third.machine().setSpeed(Speed.USUAL.withCpuSlower(200));
+    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 5 * SECOND)).isTrue();
+    console.scheduler.runFor(SECOND);
+    long sinceMicros = console.scheduler.nowMicros();
+    console.scheduler.runFor(2 * SECOND);
+    bystander.stopWriting();
+    console.awaitUntil(bystander::hasAllResults);
+    assertThat(bystander.waitsSince(sinceMicros).medianMillis()).isLessThan(60);
+  }
+
+  @Test
+  void aPlannedMoveGoesToARunningSpareAtOnce() {
+    owner.handOver(() -> {});
+    assertThat(console.scheduler.runUntil(() -> !standby.progress().isEmpty(), SECOND)).isTrue();
+  }
+
+  private double messagesInASecond() {
+    Traffic traffic = cluster.network().startCounting();
+    console.scheduler.runFor(SECOND);
+    return traffic.mean().messages();
+  }
+
+  private static boolean isExchange(byte[] message) {
+    return message[0] == EXCHANGE_TAG;
+  }
+
+  private List<NodeProcess> runningSpares() {
+    return cluster.processes().stream().filter(node -> node.spareLagMillis().isPresent()).toList();
+  }
+
+  private Roster roster() {
+    return cluster.rosters().newest();
+  }
+
+  private NodeProcess nodeOf(Shard of, int place) {
+    return cluster.machine(roster(), of.group().get(place)).process().orElseThrow();
+  }
+}
