@@ -7,7 +7,6 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.protocol.Routes;
-import dev.dunlin.engine.replica.epoch.ExchangeRules;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;

@@ -1,4 +1,4 @@
-package dev.dunlin.engine.replica.epoch;
+package dev.dunlin.engine.replica.shadow;
 
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.Section;
