@@ -24,6 +24,7 @@ final class Custody {
   private final MembershipThread membership;
 
   private final Set<ShardId> chainsHeld = new HashSet<>();
+  private final List<Shard> witnessedAsNewcomer;
   private int gatheringTicks;
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
@@ -33,6 +34,11 @@ final class Custody {
     this.seat = seat;
     this.log = log;
     this.membership = membership;
+    witnessedAsNewcomer =
+        seat.roster.shards().stream()
+            .filter(shard -> shard.witnesses().nodes().contains(seat.self))
+            .filter(shard -> shard.active() && !shard.isVeteran(seat.self))
+            .toList();
   }
 
   void holdsChain(ShardId shard, long safeCut) {
@@ -44,8 +50,14 @@ final class Custody {
     List<ShardId> nowComplete = new ArrayList<>();
     List<ShardId> nowWarm = new ArrayList<>();
     boolean moreToCome = false;
+    for (Shard shard : witnessedAsNewcomer) {
+      if (log.isLevel(shard.id())) {
+        nowComplete.add(shard.id());
+      }
+    }
     for (Shard shard : seat.ring.keptBy(seat.self)) {
-      if (shard.active() && !shard.complete().contains(seat.self)) {
+      boolean owesOpening = shard.owner().equals(seat.self) && shard.witnesses().awaitOpening();
+      if (shard.active() && (owesOpening || !shard.complete().contains(seat.self))) {
         if (isHeld(shard)) {
           nowComplete.add(shard.id());
         } else {

@@ -116,6 +116,7 @@ public final class Engine {
             environment.disks().roster(),
             environment.control().loop(),
             environment.random(),
+            settings.logQuorum(),
             new FromMembership());
     checkpointThread =
         new CheckpointThread(
@@ -464,7 +465,7 @@ public final class Engine {
     log.adopt(next.roster, next.self);
     // The log is short, so an old copy would save nothing, and it would keep segments from going.
     for (ShardId shard : log.held()) {
-      if (!next.ring.has(shard) || !next.ring.shard(shard).holders().contains(next.self)) {
+      if (!next.ring.has(shard) || !next.ring.shard(shard).isLogHeldBy(next.self)) {
         log.discard(shard);
       }
     }

@@ -5,17 +5,23 @@ import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Chooses how a gateway shows that it has {@linkplain Cluster#reachMajority reached a majority}.
  *
  * <p>Past one hop, a {@link RollCall} from every node would swamp the links. Barriers serve there:
- * an owner closes an epoch only once it has heard that this node closed the last, and its followers
- * sync that close. The write route shows the same an epoch sooner: an owner answers its round, and
- * closes that epoch, only once it has this node's part.
+ * an owner closes an epoch only once it has heard that this node closed the last, and a quorum of
+ * its keepers syncs that close. Which keepers is not known, so they are counted as few as they
+ * could be. The write route shows the same an epoch sooner: an owner answers its round, and closes
+ * that epoch, only once it has this node's part.
  */
 final class Majority {
   private final RollCall rollCall;
@@ -29,10 +35,10 @@ final class Majority {
   }
 
   void adopt(Roster roster) {
-    areOwnersMajority = isMajority(roster.shards().stream().map(Shard::owner), roster);
+    areOwnersMajority =
+        isMajority(roster.shards().stream().map(Shard::owner).distinct().count(), roster);
     needsRollCall =
-        roster.places().radices().size() <= 1
-            || !isMajority(roster.shards().stream().flatMap(one -> one.group().stream()), roster);
+        roster.places().radices().size() <= 1 || !isMajority(fewestBehindBarrier(roster), roster);
   }
 
   /**
@@ -53,7 +59,37 @@ final class Majority {
     };
   }
 
-  private static boolean isMajority(Stream<NodeId> nodes, Roster roster) {
-    return 2 * nodes.distinct().count() > roster.voters().size();
+  /**
+   * No fewer nodes have heard of an epoch once every shard has committed its close. The owners all
+   * have, and so have the replicas of narrow logs. Those may have filled some places in the wide
+   * logs' quorums. The other places take the fewest nodes if the nodes that keep most logs fill
+   * them.
+   */
+  static int fewestBehindBarrier(Roster roster) {
+    Set<NodeId> certain = new HashSet<>();
+    for (Shard shard : roster.shards()) {
+      certain.addAll(shard.witnesses().quorum() == 0 ? shard.group() : List.of(shard.owner()));
+    }
+    long places = 0;
+    Map<NodeId, Integer> logsByNode = new HashMap<>();
+    for (Shard shard : roster.shards()) {
+      List<NodeId> others =
+          shard.keepers().stream().filter(node -> !certain.contains(node)).toList();
+      int open = shard.witnesses().quorum() - (shard.keepers().size() - others.size());
+      if (open > 0) {
+        places += open;
+        others.forEach(node -> logsByNode.merge(node, 1, Integer::sum));
+      }
+    }
+    int count = certain.size();
+    for (int logs : logsByNode.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+      count += places > 0 ? 1 : 0;
+      places -= logs;
+    }
+    return count;
+  }
+
+  private static boolean isMajority(long nodeCount, Roster roster) {
+    return 2 * nodeCount > roster.voters().size();
   }
 }

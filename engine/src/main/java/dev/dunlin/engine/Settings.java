@@ -4,6 +4,7 @@ import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.log.Limits;
+import dev.dunlin.overlay.Placement;
 
 /**
  * How a node paces itself. Nodes of one cluster may differ in these, and no answer depends on them.
@@ -12,6 +13,7 @@ import dev.dunlin.log.Limits;
  * @param checkpointMillis the least time between checkpoints while inputs flow
  * @param catalogSnapshotBytesMin the least size of the definitions and build steps that checkpoints
  *     keep, before they keep the outcome instead
+ * @param logQuorum the {@link Placement#LOG_QUORUM} of the rosters that this node proposes
  */
 public record Settings(
     long epochMillis,
@@ -20,7 +22,8 @@ public record Settings(
     CheckpointSettings checkpoints,
     BuildSettings builds,
     long catalogSnapshotBytesMin,
-    Lifetimes lifetimes) {
+    Lifetimes lifetimes,
+    int logQuorum) {
   /** The length of an epoch follows the number of members. */
   public static final long BY_SIZE = 0;
 
@@ -34,14 +37,60 @@ public record Settings(
           4 << 20,
           Lifetimes.DEFAULT);
 
+  /** With the usual quorum. */
+  public Settings(
+      long epochMillis,
+      long checkpointMillis,
+      Limits log,
+      CheckpointSettings checkpoints,
+      BuildSettings builds,
+      long catalogSnapshotBytesMin,
+      Lifetimes lifetimes) {
+    this(
+        epochMillis,
+        checkpointMillis,
+        log,
+        checkpoints,
+        builds,
+        catalogSnapshotBytesMin,
+        lifetimes,
+        Placement.LOG_QUORUM);
+  }
+
+  public Settings withLogQuorum(int keepers) {
+    return new Settings(
+        epochMillis,
+        checkpointMillis,
+        log,
+        checkpoints,
+        builds,
+        catalogSnapshotBytesMin,
+        lifetimes,
+        keepers);
+  }
+
   public Settings withEpochMillis(long millis) {
     return new Settings(
-        millis, checkpointMillis, log, checkpoints, builds, catalogSnapshotBytesMin, lifetimes);
+        millis,
+        checkpointMillis,
+        log,
+        checkpoints,
+        builds,
+        catalogSnapshotBytesMin,
+        lifetimes,
+        logQuorum);
   }
 
   public Settings withCheckpointMillis(long millis) {
     return new Settings(
-        epochMillis, millis, log, checkpoints, builds, catalogSnapshotBytesMin, lifetimes);
+        epochMillis,
+        millis,
+        log,
+        checkpoints,
+        builds,
+        catalogSnapshotBytesMin,
+        lifetimes,
+        logQuorum);
   }
 
   public Settings withBuilds(BuildSettings others) {
@@ -52,11 +101,19 @@ public record Settings(
         checkpoints,
         others,
         catalogSnapshotBytesMin,
-        lifetimes);
+        lifetimes,
+        logQuorum);
   }
 
   public Settings withLifetimes(Lifetimes others) {
     return new Settings(
-        epochMillis, checkpointMillis, log, checkpoints, builds, catalogSnapshotBytesMin, others);
+        epochMillis,
+        checkpointMillis,
+        log,
+        checkpoints,
+        builds,
+        catalogSnapshotBytesMin,
+        others,
+        logQuorum);
   }
 }

@@ -6,8 +6,9 @@ import dev.dunlin.core.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner of a shard that is not active, whose copy is complete. It only reads. The copy has
- * every committed record and perhaps some more, so the reader must know where to stop.
+ * The owner of a shard that is not active, whose copy is {@linkplain
+ * dev.dunlin.overlay.Shard#isWholeOnOwner whole}. It only reads. The copy has every committed
+ * record and perhaps some more, so the reader must know where to stop.
  */
 final class Custodian implements Role, Reading {
   private final int shard;

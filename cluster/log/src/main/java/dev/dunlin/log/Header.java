@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param stamp the number of the roster under which the owner made it
  * @param previousStamp the stamp of the record that it follows
  * @param index the record's place in its shard's log, from 1
- * @param committed the index that all three replicas had synced when the owner made this record, or
- *     0 in an opening record
+ * @param committed the index that was committed when the owner made this record, or 0 in an opening
+ *     record
  * @param length of the payload
  * @param checksum of the payload. The owner computes it once, and every copy keeps it
  */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in the input log. Each shard's records are numbered by its owner, and are committed
- * once all three members of its group have synced them. Payloads are opaque.
+ * once a {@link Quorum} of its keepers has synced them. Payloads are opaque.
  *
  * <p>Within a shard's {@linkplain Shard#term term}, messages may be late, reordered or repeated. A
  * lost message or a restart must lead to a new term. A message must be held back until its roster
@@ -89,8 +89,7 @@ public final class InputLog {
       post = new Post(out, limits.pieceBytes());
     }
     post.adopt(roster.number());
-    List<Shard> held =
-        roster.shards().stream().filter(shard -> shard.holders().contains(self)).toList();
+    List<Shard> held = roster.shards().stream().filter(shard -> shard.isLogHeldBy(self)).toList();
     Map<Integer, Long> terms = new TreeMap<>();
     held.forEach(shard -> terms.put(shard.id().number(), shard.term()));
     List<Shard> renewed =
@@ -105,7 +104,7 @@ public final class InputLog {
     Runners runners = Runners.of(roster);
     for (Shard shard : held) {
       if (roles.get(shard.id().number()) instanceof Owner owner) {
-        owner.keepOnly(shard.holders());
+        owner.keepOnly(shard.logHolders());
         owner.tellCommitsTo(runners.sparesOf(shard));
         owners.add(owner);
       }
@@ -131,7 +130,7 @@ public final class InputLog {
     } else if (shard.active()) {
       roles.put(
           number, new LogFollower(shard, storage, current, advanced, () -> passedByTail(number)));
-    } else if (shard.owner().equals(self) && shard.complete().contains(self)) {
+    } else if (shard.owner().equals(self) && shard.isWholeOnOwner()) {
       roles.put(number, new Custodian(number, storage));
     }
   }
@@ -153,16 +152,19 @@ public final class InputLog {
     return post != null && owners.stream().allMatch(Owner::isLevel);
   }
 
-  /** Whether, as owner or follower, it holds every committed record in this term. */
+  /** Whether it has synced this term's opening record. As the owner, it has also committed it. */
   public boolean isLevel(ShardId shard) {
     Role role = roles.get(shard.number());
     return role != null && role.isLevel();
   }
 
-  /** A follower that has synced only up to this index, though both other replicas have more. */
+  /** A keeper that has synced only up to this index, though the others have more. */
   public record Laggard(NodeId node, long synced) {}
 
-  /** The one follower for which an owned shard's next commit waits, if it waits for just one. */
+  /**
+   * The keeper of an owned shard that is furthest behind, if commits have passed it, or if it alone
+   * has yet to sync what the others have. It may hold up nothing.
+   */
   public Optional<Laggard> laggard(ShardId shard) {
     return roles.get(shard.number()) instanceof Owner owner ? owner.laggard() : Optional.empty();
   }
@@ -200,8 +202,8 @@ public final class InputLog {
   }
 
   /**
-   * The shard's next entry, if all three replicas have synced it. Of a shard that is not active,
-   * the next in this node's complete copy, which may not be committed.
+   * The shard's next entry, if it is committed. Of a shard that is not active, the next in this
+   * node's whole copy, which may not be committed.
    *
    * @throws UnusableLogException if it has gone bad on this disk. A restart repairs that
    */

@@ -36,6 +36,10 @@ final class Intake {
         next = early.isEmpty() ? null : early.remove(matched + 1);
       }
     }
+    // After a trim, some may have been passed over.
+    if (matched > before) {
+      early.keySet().removeIf(index -> index <= matched);
+    }
     return matched > before;
   }
 

@@ -15,7 +15,7 @@ enum Kind {
   MANIFEST(4),
   /** Every byte before this record was synced before this record was written. */
   SEAL(5),
-  /** This node took the opening record before this one as a member of the shard's group. */
+  /** This node took the record before this one as a keeper, in the term that made it. */
   JOIN(6);
 
   private static final List<Kind> ALL = List.of(values());

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps a copy of a shard for its owner: reports it, lends it, trims it, and adds to it. A former
- * member of the group is the same, but is sent no records.
+ * keeper is the same, but is sent no records.
  */
 final class LogFollower implements Role {
   private final NodeId owner;
@@ -25,7 +25,7 @@ final class LogFollower implements Role {
 
   /**
    * Reports at once. Some of that may not be synced, which does no harm: nothing rests on it until
-   * the group has synced the opening record that follows.
+   * a quorum has synced the opening record that follows.
    */
   LogFollower(Shard shard, Storage storage, Post post, Runnable advanced, LongSupplier tailPassed) {
     this.tailPassed = tailPassed;
@@ -78,7 +78,8 @@ final class LogFollower implements Role {
   private void lend(long first) {
     // A repeated fetch may come after a trim.
     if (first > recordIndex.base().index()) {
-      post.sendRecords(owner, shard, storage.readPiece(shard, first, recordIndex.last()));
+      post.send(
+          owner, new Note.Records(shard, storage.readPiece(shard, first, recordIndex.last())));
     }
   }
 
@@ -87,7 +88,7 @@ final class LogFollower implements Role {
       return;
     }
     long matched = intake.matched();
-    boolean hasOpening = recordIndex.stampAt(recordIndex.last()) == storage.term(shard);
+    boolean hasOpening = recordIndex.joined() == storage.term(shard);
     storage.whenSynced(
         shard,
         () -> {

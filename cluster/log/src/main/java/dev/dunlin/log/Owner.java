@@ -4,41 +4,34 @@ import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers a shard's records, and commits each once all three replicas have synced it.
+ * Numbers a shard's records, and commits each once a {@link Quorum} of its keepers has synced it.
  *
  * <pre>
  * recovering   its own copy is brought to the most recent tail (see Recovery)
- * opening      it has added an opening record, and sends each follower what that one lacks
+ * opening      it has added an opening record, and sends each keeper what that one lacks
  * open         the opening record is committed, and so is all before it. It takes appends
  * </pre>
  *
  * <p>The opening record gives the recovered tail this term's stamp. Without it, a tail that had
  * lost could come back, outrank what a cursor has given since, and replace it.
  *
- * <p>An owner whose shard gets a new follower goes through these phases again, as the
+ * <p>An owner whose shard gets a new keeper goes through these phases again, as the
  * <em>incumbent</em>. Nobody else has written, so its own tail wins and nothing is taken back. Its
  * user notices only a wait: appends are kept until it is open, and the cursor goes on.
  */
 final class Owner implements Role, Reading {
-  /** Another member of the group, as the owner sees it. */
-  private static final class Follower {
-    final NodeId node;
-    long sent;
-    long synced;
-
-    Follower(NodeId node) {
-      this.node = node;
-    }
-  }
-
   @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared.
   private record Append(Kind kind, byte[] payload) {}
 
@@ -49,10 +42,17 @@ final class Owner implements Role, Reading {
   private final Runnable advanced;
   private final Survey survey;
   private final Recovery recovery;
-  private final List<Follower> followers = new ArrayList<>();
-  private List<LogRecord> unsent = new ArrayList<>();
+  private final Quorum quorum;
+
+  /** The other keepers, in the shard's order. */
+  private final List<Progress> followers = new ArrayList<>();
+
   private @Nullable Cursor cursor;
   private long opening = Long.MAX_VALUE;
+
+  /** The last record that the followers may be sent. */
+  private long flushed;
+
   private long synced;
   private long committed;
 
@@ -78,8 +78,16 @@ final class Owner implements Role, Reading {
     this.advanced = advanced;
     survey = new Survey(shard, roster);
     recovery = new Recovery(shard, survey, storage, post, this::open);
-    shard.group().stream().skip(1).map(Follower::new).forEach(followers::add);
-    mates.addAll(survey.up().subList(1, survey.up().size()));
+    quorum = new Quorum(shard, roster);
+    List<NodeId> keepers = shard.keepers();
+    for (int keeper = 1; keeper < keepers.size(); keeper++) {
+      followers.add(
+          new Progress(keepers.get(keeper), quorum.needs(keeper), this.shard, storage, post));
+    }
+    shard.logHolders().stream()
+        .skip(1)
+        .filter(node -> roster.member(node).filter(Member::isUp).isPresent())
+        .forEach(mates::add);
   }
 
   /** Goes on from this node's last term as the owner. Nobody else has owned the shard since. */
@@ -129,23 +137,16 @@ final class Owner implements Role, Reading {
   }
 
   Optional<InputLog.Laggard> laggard() {
-    Follower last = null;
-    for (Follower follower : followers) {
-      if (follower.synced <= committed) {
-        if (last != null) {
-          return Optional.empty();
-        }
-        last = follower;
-      }
-    }
-    return last == null || synced <= committed
-        ? Optional.empty()
-        : Optional.of(new InputLog.Laggard(last.node, last.synced));
+    Progress last = Collections.min(followers, Comparator.comparingLong(Progress::synced));
+    boolean isAlone = followers.stream().filter(one -> one.synced() == last.synced()).count() == 1;
+    return last.synced() < committed || (isAlone && last.synced() < synced)
+        ? Optional.of(new InputLog.Laggard(last.node, last.synced()))
+        : Optional.empty();
   }
 
   void append(Kind kind, byte[] payload) {
     if (isLevel()) {
-      unsent.add(add(kind, payload));
+      add(kind, payload);
     } else {
       deferred.add(new Append(kind, payload));
       deferredCloses += kind == Kind.CLOSE ? 1 : 0;
@@ -182,20 +183,17 @@ final class Owner implements Role, Reading {
 
   /** Sends the records that have gathered, and asks for its own copy to be synced. */
   void flush() {
-    if (unsent.isEmpty()) {
-      return;
+    if (isLevel() && flushed < recordIndex.last()) {
+      flushed = recordIndex.last();
+      followers.forEach(this::feed);
+      awaitSync();
     }
-    for (Follower follower : followers) {
-      post.sendRecords(follower.node, shard, unsent);
-    }
-    unsent = new ArrayList<>();
-    awaitSync();
   }
 
   @Override
   public void receive(NodeId from, Note note) {
     switch (note) {
-      case Note.Report report -> recovery.hear(from, report.summary());
+      case Note.Report report -> hear(from, report.summary());
       case Note.Records fetched -> recovery.take(fetched.records());
       case Note.Synced word -> acknowledge(from, word.index());
       case Note.Fetch _, Note.Trim _, Note.Committed _ ->
@@ -213,13 +211,12 @@ final class Owner implements Role, Reading {
         "node %d has written to shard %d, which this one never ceased to own",
         survey.source().number(),
         shard);
-    opening = add(Kind.OPEN, LogRecord.NO_PAYLOAD).index();
+    add(Kind.OPEN, LogRecord.NO_PAYLOAD);
+    opening = recordIndex.last();
     awaitSync();
+    flushed = opening;
     announceBase();
-    for (Follower follower : followers) {
-      follower.sent = survey.sharedBy(follower.node, recordIndex.base());
-      refill(follower);
-    }
+    followers.forEach(this::feed);
   }
 
   /** Formers are told too, so that their stale records go as soon as the group's do. */
@@ -229,26 +226,39 @@ final class Owner implements Role, Reading {
     }
   }
 
-  /** Sends a follower its next piece of the history, which ends with the opening record. */
-  private void refill(Follower follower) {
-    List<LogRecord> piece = storage.readPiece(shard, follower.sent + 1, opening);
-    follower.sent += piece.size();
-    post.sendRecords(follower.node, shard, piece);
+  private void hear(NodeId from, Summary summary) {
+    recovery.hear(from, summary);
+    for (Progress follower : followers) {
+      if (follower.node.equals(from)) {
+        follower.hear(summary.lineage());
+        feed(follower);
+      }
+    }
+  }
+
+  private void feed(Progress follower) {
+    if (flushed >= opening) {
+      follower.send(opening, flushed);
+      tellCommitted(follower);
+    }
+  }
+
+  private void tellCommitted(Progress follower) {
+    if (spares.contains(follower.node)) {
+      follower.tellCommitted(committed);
+    }
   }
 
   private void acknowledge(NodeId from, long index) {
-    for (Follower follower : followers) {
-      if (follower.node.equals(from) && index > follower.synced) {
-        follower.synced = index;
-        if (index == follower.sent && index < opening) {
-          refill(follower);
-        }
+    for (Progress follower : followers) {
+      if (follower.node.equals(from) && follower.acknowledge(index)) {
+        feed(follower);
         commit();
       }
     }
   }
 
-  private LogRecord add(Kind kind, byte[] payload) {
+  private void add(Kind kind, byte[] payload) {
     long last = recordIndex.last();
     Header header =
         new Header(
@@ -261,9 +271,7 @@ final class Owner implements Role, Reading {
             committed,
             payload.length,
             Header.checksumOf(payload));
-    LogRecord record = new LogRecord(header, payload);
-    storage.add(record);
-    return record;
+    storage.add(new LogRecord(header, payload));
   }
 
   private void awaitSync() {
@@ -276,15 +284,19 @@ final class Owner implements Role, Reading {
         });
   }
 
+  /**
+   * A record before the opening one has an older stamp, so a rival tail could outrank it even once
+   * a quorum has it. It is committed only with the opening record. And the owner's own sync is
+   * always among the quorum's, so that an owner which has opened the log has every commit on disk.
+   */
   private void commit() {
-    long everywhere = synced;
-    for (Follower follower : followers) {
-      everywhere = Math.min(everywhere, follower.synced);
-    }
-    if (everywhere > committed && everywhere >= opening) {
-      committed = everywhere;
+    long[] everyone = new long[1 + followers.size()];
+    Arrays.setAll(everyone, keeper -> keeper == 0 ? synced : followers.get(keeper - 1).synced());
+    long reached = Math.min(synced, quorum.committed(everyone));
+    if (reached > committed && reached >= opening) {
+      committed = reached;
       recordIndex.noteCommitted(new Mark(storage.term(shard), committed));
-      spares.forEach(spare -> post.send(spare, new Note.Committed(shard, committed)));
+      followers.forEach(this::tellCommitted);
       doDeferred();
       advanced.run();
     }

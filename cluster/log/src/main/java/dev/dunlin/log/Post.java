@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 
 /** Gathers notes, and sends each peer as few messages as their size allows. */
 final class Post {
@@ -44,11 +42,6 @@ final class Post {
     gathered.computeIfAbsent(to, _ -> new ArrayList<>()).add(note);
   }
 
-  /** Sends records in notes of about a piece each. */
-  void sendRecords(NodeId to, int shard, List<LogRecord> records) {
-    cut(records, LogRecord::storedBytes, piece -> send(to, new Note.Records(shard, piece)));
-  }
-
   void sawClose(long epoch) {
     out.sawClose(epoch);
   }
@@ -58,7 +51,7 @@ final class Post {
   }
 
   void flush() {
-    gathered.forEach((to, notes) -> cut(notes, Post::bytesOf, piece -> transmit(to, piece)));
+    gathered.forEach(this::sendInPieces);
     gathered.clear();
   }
 
@@ -72,13 +65,13 @@ final class Post {
                 .writeList(notes, Note::write));
   }
 
-  private <T> void cut(List<T> items, ToLongFunction<T> bytesOf, Consumer<List<T>> pieces) {
+  private void sendInPieces(NodeId to, List<Note> notes) {
     int first = 0;
     long bytes = 0;
-    for (int i = 0; i < items.size(); i++) {
-      bytes += bytesOf.applyAsLong(items.get(i));
-      if (bytes >= pieceBytes || i == items.size() - 1) {
-        pieces.accept(items.subList(first, i + 1));
+    for (int i = 0; i < notes.size(); i++) {
+      bytes += bytesOf(notes.get(i));
+      if (bytes >= pieceBytes || i == notes.size() - 1) {
+        transmit(to, notes.subList(first, i + 1));
         first = i + 1;
         bytes = 0;
       }

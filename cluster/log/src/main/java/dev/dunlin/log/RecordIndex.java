@@ -87,6 +87,16 @@ final class RecordIndex {
     return lineage.stampAt(index);
   }
 
+  /** The last index at which another copy is known to have the same record, or 0. */
+  long sharedWith(Lineage other) {
+    return lineage.sharedWith(other);
+  }
+
+  /** The last roster in which this node took the owner's records as a keeper, or 0. */
+  long joined() {
+    return joined;
+  }
+
   /** The epoch of the record that would come next. */
   long openEpoch() {
     return openEpoch;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Brings an owner's own copy of a shard to the most recent tail. It hears every holder that is up,
- * chooses, and then fetches what it lacks a piece at a time.
+ * Brings an owner's own copy of a shard to the most recent tail. It hears enough holders, chooses,
+ * and then fetches what it lacks a piece at a time.
  *
  * <p>A crash at any point does no harm. Only records that conflict with the chosen log are
  * replaced, and those were never committed; a half-filled copy just has a lower tail.

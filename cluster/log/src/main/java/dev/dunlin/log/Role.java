@@ -6,6 +6,6 @@ import dev.dunlin.core.NodeId;
 sealed interface Role permits Owner, Custodian, LogFollower {
   void receive(NodeId from, Note note);
 
-  /** Whether this copy has, synced, every committed record, and will have all later ones. */
+  /** Whether this copy has synced the term's opening record, and so all of earlier terms. */
   boolean isLevel();
 }

@@ -130,8 +130,10 @@ final class Storage {
     Header header = record.header();
     RecordIndex recordIndex = recordIndex(header.shard());
     recordIndex.add(header, writer.add(record), record);
-    // An owner opens only on the whole log. A copy of an older opening is part of a refill.
-    if (header.kind() == Kind.OPEN && header.stamp() == term(header.shard())) {
+    // An owner opens only on the whole log. A record of an older term is part of a refill. The
+    // first
+    // of this term is the opening one, unless that was trimmed before a slow keeper got it.
+    if (header.stamp() == term(header.shard()) && recordIndex.joined() != header.stamp()) {
       writer.add(LogRecord.joinOf(header));
       recordIndex.noteJoined(header.stamp());
       // Only a manifest can tell start-up that earlier damage has been made good.
@@ -191,6 +193,10 @@ final class Storage {
     return new LogRecord(header, payload).of(shard);
   }
 
+  long pieceBytes() {
+    return limits.pieceBytes();
+  }
+
   /** Reads records from {@code first}, until they fill a piece or reach {@code last}. */
   List<LogRecord> readPiece(int shard, long first, long last) {
     List<LogRecord> piece = new ArrayList<>();
@@ -198,10 +204,7 @@ final class Storage {
     for (long index = first; index <= last && bytes < limits.pieceBytes(); index++) {
       LogRecord record = read(shard, index);
       piece.add(record);
-      // What is in memory costs nothing more to hold, so an owner's tail goes in one step.
-      if (recordIndex(shard).slot(index).inMemory == null) {
-        bytes += record.storedBytes();
-      }
+      bytes += record.storedBytes();
     }
     return piece;
   }

@@ -3,6 +3,7 @@ package dev.dunlin.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -15,12 +16,16 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
- * What the holders of a shard that are up have reported in one term, and what follows from it.
+ * What the holders of a shard's log have reported in one term, and what follows from it.
  *
- * <p>The roster promises that one of them took part in every commit, so the most recent tail has
- * every committed record. But the roster cannot see a disk that was damaged, emptied or rolled
- * back. So the tail is taken only if some copy is <em>intact</em>, as far as all the reports can
- * show.
+ * <p>It ends once {@linkplain Shard#canRecoverFrom enough} have reported. One of those took part in
+ * the last commit, and so has a tail of that term's stamp which reaches the record. A more recent
+ * tail is a longer one of that term, or follows a later opening record. So the most recent tail has
+ * every committed record. A narrow log needs all its replicas to open anyway, so it hears every
+ * holder that is up, but no witness that is still learning.
+ *
+ * <p>The roster cannot see a disk that was damaged, emptied or rolled back. So the tail is taken
+ * only if the reports show no more of those than the log can bear.
  */
 final class Survey {
   private final Shard shard;
@@ -30,7 +35,7 @@ final class Survey {
 
   Survey(Shard shard, Roster roster) {
     this.shard = shard;
-    for (NodeId holder : shard.holders()) {
+    for (NodeId holder : shard.witnesses().isWide() ? shard.logHolders() : shard.holders()) {
       Optional<Member> member = roster.member(holder);
       if (member.filter(Member::isUp).isPresent()) {
         up.add(holder);
@@ -40,22 +45,26 @@ final class Survey {
     }
   }
 
-  /** The holders that are up, the owner first. */
-  List<NodeId> up() {
-    return up;
+  /** Returns whether this report ends the survey. Later ones change nothing. */
+  boolean hear(NodeId from, Summary summary) {
+    return !isOver() && up.contains(from) && heard.putIfAbsent(from, summary) == null && isOver();
   }
 
-  /** Returns whether this report was the last that was awaited. */
-  boolean hear(NodeId from, Summary summary) {
-    return up.contains(from)
-        && heard.putIfAbsent(from, summary) == null
-        && heard.size() == up.size();
+  private boolean isOver() {
+    return shard.witnesses().isWide()
+        ? heard.containsKey(shard.owner()) && shard.canRecoverFrom(heard::containsKey)
+        : heard.size() == up.size();
+  }
+
+  /** Those that have reported, in the shard's order. */
+  private List<NodeId> reporters() {
+    return up.stream().filter(heard::containsKey).toList();
   }
 
   /** Who has the most recent tail. The owner wins a tie. */
   NodeId source() {
     NodeId best = shard.owner();
-    for (NodeId holder : up) {
+    for (NodeId holder : reporters()) {
       if (lineageOf(holder).tail().compareTo(lineageOf(best).tail()) > 0) {
         best = holder;
       }
@@ -69,7 +78,7 @@ final class Survey {
 
   /** The furthest that any copy was trimmed. */
   Base base() {
-    return up.stream()
+    return reporters().stream()
         .map(holder -> lineageOf(holder).base())
         .max(Comparator.comparingLong(Base::index))
         .orElseThrow();
@@ -87,13 +96,33 @@ final class Survey {
     if (tail().stamp() >= shard.term()) {
       return Optional.of(most + "is from the future: it ends at " + tail());
     }
-    if (up.stream().allMatch(holder -> faultOf(holder).isPresent())) {
-      StringJoiner faults = new StringJoiner("; ", "no replica that is up is intact: ", "");
-      up.forEach(
-          holder -> faults.add("node " + holder.number() + " " + faultOf(holder).orElseThrow()));
-      return Optional.of(faults.toString());
-    }
-    return lackOf(source()).map(lack -> most + lack);
+    return (shard.witnesses().isWide() ? quorumsDamage() : replicasFaults())
+        .or(() -> lackOf(source()).map(lack -> most + lack));
+  }
+
+  /** In a narrow log, one copy that is <em>intact</em> vouches for every commit. */
+  private Optional<String> replicasFaults() {
+    return up.stream().allMatch(holder -> faultOf(holder).isPresent())
+        ? Optional.of("no replica that is up is intact: " + describe(up))
+        : Optional.empty();
+  }
+
+  /** In a wide log no copy does, but the last commit is lost only if all its copies are. */
+  private Optional<String> quorumsDamage() {
+    List<NodeId> damaged =
+        reporters().stream().filter(holder -> summaryOf(holder).damage().isPresent()).toList();
+    long veteranCount = reporters().stream().filter(shard::isVeteran).count();
+    return veteranCount < shard.witnesses().veteransNeeded()
+            && damaged.size() >= Math.max(Founding.GROUP_SIZE, shard.witnesses().quorum())
+        ? Optional.of("a whole quorum of its keepers may have lost a record: " + describe(damaged))
+        : Optional.empty();
+  }
+
+  private String describe(List<NodeId> faulty) {
+    StringJoiner faults = new StringJoiner("; ");
+    faulty.forEach(
+        holder -> faults.add("node " + holder.number() + " " + faultOf(holder).orElseThrow()));
+    return faults.toString();
   }
 
   private Optional<String> faultOf(NodeId holder) {

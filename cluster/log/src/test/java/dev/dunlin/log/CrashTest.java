@@ -23,26 +23,39 @@ import org.junit.jupiter.api.Test;
 class CrashTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 300);
+  private static final int WIDE_SEEDS = SEEDS / 5;
+
+  /** Witnesses are seated, become veterans, count, and are known to have opened a term. */
+  private static final int SETTLING_ROSTERS = 4;
 
   @Test
   void allThatWasGivenSurvives() {
     long given = 0;
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      given += run(seed);
+      given += run(seed, false);
     }
     assertThat(given).isGreaterThan(SEEDS * 100L);
   }
 
   @Test
+  void allThatAWideLogGaveSurvives() {
+    long given = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + WIDE_SEEDS; seed++) {
+      given += run(seed, true);
+    }
+    assertThat(given).isGreaterThan(WIDE_SEEDS * 100L);
+  }
+
+  @Test
   void seedsThatOnceFailedPass() {
     for (long seed : List.of(4_693L, 14_210L, 19_644L)) {
-      assertThat(run(seed)).isPositive();
+      assertThat(run(seed, false)).isPositive();
     }
   }
 
-  private static int run(long seed) {
+  private static int run(long seed, boolean isWide) {
     try {
-      return new Run(seed).run();
+      return new Run(seed, isWide).run();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError("seed " + seed, e);
     }
@@ -51,7 +64,8 @@ class CrashTest {
   private static final class Run {
     private final TestGroup group;
     private final Random random;
-    private final RandomRosters rosters;
+    private final RosterSource rosters;
+    private final boolean isWide;
     private final List<ShardModel> shards = new ArrayList<>();
     private final Map<NodeId, List<Map<String, byte[]>>> backups = new HashMap<>();
 
@@ -66,22 +80,24 @@ class CrashTest {
     /** The promise allows two faults: two harmed disks, or one and a holder that is not heard. */
     private final int harmedMax;
 
-    Run(long seed) {
+    Run(long seed, boolean isWide) {
+      this.isWide = isWide;
       Random sizes = new Random(~seed * 0x9E3779B97F4A7C15L);
       Limits limits = new Limits(sizes.nextInt(500, 20_000), sizes.nextInt(64, 3000));
-      group = new TestGroup(seed, sizes.nextInt(3, 8), limits);
+      group = new TestGroup(seed, isWide ? sizes.nextInt(9, 13) : sizes.nextInt(3, 8), limits);
       random = group.random;
-      harmedMax = sizes.nextInt(1, 3);
-      for (int i = sizes.nextInt(1, 5); i > 0; i--) {
-        shards.add(new ShardModel(group, new ShardId(RandomRosters.FIRST_SHARD + shards.size())));
-      }
-      rosters = new RandomRosters(group, shards.size(), harmedMax == 1);
+      harmedMax = isWide ? 2 : sizes.nextInt(1, 3);
+      rosters =
+          isWide
+              ? new PlacedRosters(group)
+              : new RandomRosters(group, sizes.nextInt(1, 5), harmedMax == 1);
+      rosters.last().shards().forEach(shard -> shards.add(new ShardModel(group, shard.id())));
       group.onStop =
           node -> assertThat(isUnaware(node)).as("it stops only for new damage").isTrue();
     }
 
     int run() {
-      for (int round = 0; round < 40; round++) {
+      for (int round = 0; round < (isWide ? 15 : 40); round++) {
         Set<NodeId> down = new HashSet<>();
         double downChance = random.nextDouble(-0.3, 0.4);
         group.nodes.stream()
@@ -89,12 +105,7 @@ class CrashTest {
             .forEach(node -> down.add(node.id));
         spread(decide(down, random.nextDouble()));
         // Short rounds end in the middle of recovery.
-        for (int steps = random.nextInt(random.nextBoolean() ? 80 : 1200); steps > 0; steps--) {
-          if (!group.step() || random.nextInt(3) == 0) {
-            ShardModel shard = pick(shards);
-            group.nodes.forEach(shard::use);
-          }
-        }
+        work(random.nextInt(random.nextBoolean() ? 80 : 1200));
         double crashChance = random.nextDouble(-0.8, 1.3);
         group.nodes.stream().filter(_ -> random.nextDouble() < crashChance).forEach(this::crash);
         if (random.nextInt(10) == 0) {
@@ -103,16 +114,65 @@ class CrashTest {
         if (random.nextInt(6) == 0) {
           requireAllGiven();
         }
+        if (isWide && random.nextBoolean()) {
+          loseQuorum();
+        }
       }
       requireAllGiven();
       requireDisksEmptied();
       return shards.stream().mapToInt(ShardModel::givenCount).sum();
     }
 
+    private void work(int steps) {
+      for (int left = steps; left > 0; left--) {
+        if (!group.step() || random.nextInt(3) == 0) {
+          ShardModel shard = pick(shards);
+          group.nodes.forEach(shard::use);
+        }
+      }
+    }
+
+    /**
+     * Some keepers miss the last commits. For a few rosters, each of the others is then down,
+     * silent, or restarted with any disk that the promise allows.
+     */
+    private void loseQuorum() {
+      for (int step = 0; step < SETTLING_ROSTERS; step++) {
+        requireAllGiven();
+      }
+      Shard shard = pick(rosters.last().shards());
+      List<TestGroup.Node> quorum =
+          new ArrayList<>(shard.keepers().stream().map(group::node).toList());
+      while (quorum.size() > Math.max(3, shard.witnesses().quorum())) {
+        quorum.remove(random.nextInt(1, quorum.size())).stall();
+      }
+      work(400);
+      group.nodes.forEach(TestGroup.Node::loseUnread);
+      for (int left = random.nextInt(1, 4); left > 0; left--) {
+        Set<NodeId> down = new HashSet<>();
+        for (TestGroup.Node node : quorum) {
+          switch (random.nextInt(5)) {
+            case 0, 1 -> down.add(node.id);
+            case 2 -> node.stall();
+            default -> {
+              if (mayHarm(node)) {
+                node.disk.restore(Map.of());
+              }
+              node.restart();
+            }
+          }
+        }
+        spread(decide(down, 2));
+        work(random.nextInt(1200));
+        group.nodes.forEach(TestGroup.Node::loseUnread);
+      }
+    }
+
     private Roster decide(Set<NodeId> down, double moveChance) {
       Roster roster = rosters.next(down, moveChance);
       shards.forEach(shard -> shard.decided(roster));
-      if (roster.shards().stream().allMatch(shard -> shard.complete().size() == 3)) {
+      if (roster.shards().stream()
+          .allMatch(shard -> shard.complete().size() == 3 && shard.witnesses().areSettled())) {
         harmed.removeIf(id -> !isUnaware(group.node(id)));
       }
       return roster;
@@ -140,7 +200,7 @@ class CrashTest {
       group.settle();
       assertThat(group.lines).isEmpty();
       for (Shard shard : roster.shards()) {
-        ShardModel model = shards.get(shard.id().number() - RandomRosters.FIRST_SHARD);
+        ShardModel model = shards.get(roster.shards().indexOf(shard));
         TestGroup.Node owner = group.node(shard.owner());
         for (int i = random.nextInt(10); i > 0; i--) {
           model.use(owner);
@@ -148,7 +208,7 @@ class CrashTest {
         group.settle();
         model.requireAll(owner);
         for (TestGroup.Node node : group.nodes) {
-          assertThat(node.log.isLevel(shard.id())).isEqualTo(shard.group().contains(node.id));
+          assertThat(node.log.isLevel(shard.id())).isEqualTo(shard.keepers().contains(node.id));
         }
       }
       return roster;
@@ -156,10 +216,9 @@ class CrashTest {
 
     /** Once all is trimmed, only the segment being written is left, on formers too. */
     private void requireDisksEmptied() {
-      for (Shard shard : requireAllGiven().shards()) {
-        shards
-            .get(shard.id().number() - RandomRosters.FIRST_SHARD)
-            .closeAndTrimAll(group.node(shard.owner()));
+      List<Shard> placed = requireAllGiven().shards();
+      for (Shard shard : placed) {
+        shards.get(placed.indexOf(shard)).closeAndTrimAll(group.node(shard.owner()));
       }
       group.nodes.forEach(TestGroup.Node::discardWhatHasLeft);
       group.settle();

@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Set;
 
 /** Makes rosters that keep the rules for groups, and are otherwise arbitrary. */
-final class RandomRosters {
+final class RandomRosters implements RosterSource {
   /** High enough that no shard seems to be split from another. */
-  static final int FIRST_SHARD = 8;
+  private static final int FIRST_SHARD = 8;
 
   private final TestGroup group;
   private final boolean sparesOne;
@@ -30,7 +30,13 @@ final class RandomRosters {
     last = group.roster(shards, Set.of());
   }
 
-  Roster next(Set<NodeId> down, double moveChance) {
+  @Override
+  public Roster last() {
+    return last;
+  }
+
+  @Override
+  public Roster next(Set<NodeId> down, double moveChance) {
     last =
         group.roster(
             last.shards().stream().map(shard -> next(shard, down, moveChance)).toList(),

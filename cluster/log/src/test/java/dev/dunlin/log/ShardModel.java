@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Uses one shard's log as the engine would, through any owner, and checks all that it gives. */
 final class ShardModel {
@@ -29,7 +30,7 @@ final class ShardModel {
 
   private final Map<Long, Integer> givenBeforeRoster = new HashMap<>();
   private final Map<Long, Tenure> tenures = new HashMap<>();
-  private final Map<Long, List<List<NodeId>>> groupsByRouting = new HashMap<>();
+  private final Map<Long, List<Shard>> groupsByRouting = new HashMap<>();
   private long trimAsked;
   private int payloads;
 
@@ -44,9 +45,7 @@ final class ShardModel {
 
   void decided(Roster roster) {
     givenBeforeRoster.put(roster.number(), given.size());
-    groupsByRouting
-        .computeIfAbsent(roster.routing(), _ -> new ArrayList<>())
-        .add(shardIn(roster).group());
+    groupsByRouting.computeIfAbsent(roster.routing(), _ -> new ArrayList<>()).add(shardIn(roster));
   }
 
   /** Does something, if this node thinks that it owns the shard and has opened it. */
@@ -127,7 +126,7 @@ final class ShardModel {
     }
   }
 
-  private void giveFirst(String entry, List<List<NodeId>> groups) {
+  private void giveFirst(String entry, List<Shard> groups) {
     given.add(entry);
     if (entry.equals(closes.size() + " closed")) {
       closes.add(given.size());
@@ -138,8 +137,13 @@ final class ShardModel {
     // An incumbent may give what it committed with an earlier group.
     assertThat(groups)
         .as("one of the owner's groups has synced %s", tag)
-        .anyMatch(members ->
-            members.stream().allMatch(member -> group.node(member).syncedTags.contains(tag)));
+        .anyMatch(shard -> {
+          Predicate<NodeId> hasSynced = node -> group.node(node).syncedTags.contains(tag);
+          int quorum = shard.witnesses().quorum();
+          return quorum == 0
+              ? shard.group().stream().allMatch(hasSynced)
+              : shard.keepers().stream().filter(hasSynced).count() >= quorum;
+        });
   }
 
   private Shard shardAt(TestGroup.Node node) {
@@ -147,7 +151,7 @@ final class ShardModel {
   }
 
   private Shard shardIn(Roster roster) {
-    return roster.shards().get(id.number() - RandomRosters.FIRST_SHARD);
+    return roster.shards().stream().filter(shard -> shard.id().equals(id)).findAny().orElseThrow();
   }
 
   /**

@@ -37,11 +37,19 @@ final class TestGroup {
     WatchedDisk watched;
     InputLog log;
     long process;
+    String machine = "machine";
+    String zone = "zone";
 
     /** The newest roster that it has learned, whether or not that names its process. */
     Roster roster;
 
     private final List<Runnable> early = new ArrayList<>();
+
+    /** The messages to and from it that its stall holds up. */
+    private final List<Runnable> unread = new ArrayList<>();
+
+    private boolean isStalled;
+    long unreadBytes;
 
     Node(NodeId id) {
       this.id = id;
@@ -55,6 +63,27 @@ final class TestGroup {
       early.clear();
       watched = new WatchedDisk(disk, syncedTags);
       log = new InputLog(watched, this, limits, new Random(process));
+    }
+
+    /** It sends and takes no message until it wakes. */
+    void stall() {
+      isStalled = true;
+    }
+
+    /** It wakes, and what was held up is lost. */
+    void loseUnread() {
+      if (isStalled) {
+        losses.add(new Terms.Loss(id, id));
+      }
+      unread.clear();
+      wake();
+    }
+
+    void wake() {
+      isStalled = false;
+      network.addAll(unread);
+      unread.clear();
+      unreadBytes = 0;
     }
 
     /** All its files but the one spare. */
@@ -84,7 +113,7 @@ final class TestGroup {
       for (ShardId shard : log.held()) {
         if (isSeated()
             && roster.shards().stream()
-                .noneMatch(kept -> kept.id().equals(shard) && kept.holders().contains(id))) {
+                .noneMatch(kept -> kept.id().equals(shard) && kept.isLogHeldBy(id))) {
           log.discard(shard);
         }
       }
@@ -125,6 +154,12 @@ final class TestGroup {
     }
 
     private void receive(NodeId from, long number, byte[] bytes) {
+      Node stalled = isStalled ? this : node(from);
+      if (stalled.isStalled) {
+        stalled.unread.add(() -> receive(from, number, bytes));
+        stalled.unreadBytes += bytes.length;
+        return;
+      }
       if (roster == null || roster.number() < number) {
         early.add(() -> receive(from, number, bytes));
         return;
@@ -138,6 +173,10 @@ final class TestGroup {
   final List<Node> nodes = new ArrayList<>();
   final List<String> lines = new ArrayList<>();
   final List<Runnable> network = new ArrayList<>();
+
+  /** Those that no roster has dealt with yet. */
+  final List<Terms.Loss> losses = new ArrayList<>();
+
   Consumer<Node> onStop = _ -> {};
   int messagesSent;
   int advances;
@@ -172,7 +211,8 @@ final class TestGroup {
     List<Member> members = new ArrayList<>();
     for (Node node : nodes) {
       long process = down.contains(node.id) ? Member.DOWN : node.process;
-      members.add(new Member(node.id, node.id + ":1", "machine", "zone", process, false, false));
+      members.add(
+          new Member(node.id, node.id + ":1", node.machine, node.zone, process, false, false));
     }
     Roster before = newest == null ? new Roster(1, 0, members, List.of(), 32, false, 0) : newest;
     Roster next = new Roster(1, before.number() + 1, members, shards, 32, false, nodes.size());

@@ -49,6 +49,6 @@ final class Absences {
                 && roster.shards().stream()
                     .allMatch(shard ->
                         shard.complete().size() == Founding.GROUP_SIZE
-                            && !shard.holders().contains(node)));
+                            && !shard.isLogHeldBy(node)));
   }
 }

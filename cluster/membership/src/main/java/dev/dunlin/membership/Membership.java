@@ -101,10 +101,25 @@ public final class Membership {
 
   /**
    * @param process a random number for this start of the node, and not {@link Member#DOWN}
+   * @param logQuorum see {@link Placement#LOG_QUORUM}
    */
   public Membership(
-      Origin origin, long process, Disk disk, Loop loop, RandomGenerator random, Outbox out) {
-    this(origin, process, disk, loop, random, out, Placement::next, Absences.REST_MILLIS);
+      Origin origin,
+      long process,
+      Disk disk,
+      Loop loop,
+      RandomGenerator random,
+      int logQuorum,
+      Outbox out) {
+    this(
+        origin,
+        process,
+        disk,
+        loop,
+        random,
+        out,
+        (roster, facts) -> Placement.next(roster, facts, logQuorum),
+        Absences.REST_MILLIS);
   }
 
   Membership(

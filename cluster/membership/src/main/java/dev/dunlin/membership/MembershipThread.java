@@ -52,11 +52,13 @@ public final class MembershipThread {
       Disk disk,
       Loop loop,
       RandomGenerator random,
+      int logQuorum,
       Membership.Outbox out) {
     this.loop = loop;
     this.out = out;
     lookedMillis = loop.nowMillis();
-    membership = new Membership(origin, process, disk, loop, random, new FromMembership());
+    membership =
+        new Membership(origin, process, disk, loop, random, logQuorum, new FromMembership());
   }
 
   public void start() {

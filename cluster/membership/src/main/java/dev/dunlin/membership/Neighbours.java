@@ -46,6 +46,11 @@ final class Neighbours {
       if (shard.group().contains(node) || shard.formers().contains(node)) {
         partners.addAll(shard.holders());
       }
+      if (shard.owner().equals(node)) {
+        partners.addAll(shard.logHolders());
+      } else if (shard.isLogHeldBy(node)) {
+        partners.add(shard.owner());
+      }
     }
     if (roster.isReadable()) {
       Grid grid = new Grid(roster);

@@ -77,7 +77,8 @@ final class SimplePlacement {
               Optional.empty(),
               active,
               false,
-              shard.term()));
+              shard.term(),
+              shard.witnesses()));
     }
     List<Member> listed = List.copyOf(members.values());
     if (listed.equals(roster.members()) && shards.equals(roster.shards()) && !facts.renew()) {

@@ -105,6 +105,7 @@ final class Balance {
         group.followers().stream()
             .filter(standIn -> !group.complete.contains(standIn) && !interrupted.contains(standIn))
             .filter(standIn -> keepsMachinesApart(group, standIn, former))
+            .filter(group::canSpareKeeper)
             .findFirst()
             .ifPresent(standIn -> draft.replace(group, standIn, former));
       }
@@ -183,6 +184,7 @@ final class Balance {
     }
     group.followers().stream()
         .filter(leaving -> keepsMachinesApart(group, leaving, standby))
+        .filter(group::canSpareKeeper)
         // If the owner is in the standby's zone, it is moved out once it is a follower.
         .max(
             Comparator.comparing(draft::isDraining)
@@ -220,7 +222,7 @@ final class Balance {
   private void moveReplica(Draft.Group group) {
     List<NodeId> followers =
         group.followers().stream()
-            .filter(follower -> canSpare(group, follower))
+            .filter(follower -> canSpare(group, follower) && group.canSpareKeeper(follower))
             .sorted(
                 Comparator.comparing(draft::isDraining).thenComparingInt(draft::kept).reversed())
             .toList();

@@ -2,6 +2,7 @@ package dev.dunlin.overlay;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Draft {
     final List<NodeId> nodes;
     final Set<NodeId> complete;
     final List<NodeId> formers;
+    final WitnessDraft witnesses;
     @Nullable NodeId successor;
     boolean active;
     boolean splitting;
@@ -36,6 +38,7 @@ final class Draft {
       nodes = new ArrayList<>(shard.group());
       complete = new TreeSet<>(shard.complete());
       formers = new ArrayList<>(shard.formers());
+      witnesses = new WitnessDraft(shard.witnesses());
       successor = shard.successor().orElse(null);
       active = shard.active();
       splitting = shard.splitting();
@@ -57,8 +60,33 @@ final class Draft {
       return List.copyOf(nodes.subList(1, nodes.size()));
     }
 
+    List<NodeId> keepers() {
+      return Lists.concat(nodes, witnesses.nodes);
+    }
+
     boolean isHeldBy(NodeId node) {
-      return nodes.contains(node) || formers.contains(node);
+      return nodes.contains(node)
+          || formers.contains(node)
+          || witnesses.nodes.contains(node)
+          || witnesses.formers.contains(node);
+    }
+
+    boolean isVeteran(NodeId node) {
+      return complete.contains(node) || witnesses.veterans.contains(node);
+    }
+
+    long veteranCount() {
+      return keepers().stream().filter(this::isVeteran).count();
+    }
+
+    /** Whether its log could still recover if this keeper left, and then another failed. */
+    boolean canSpareKeeper(NodeId node) {
+      return !isVeteran(node) || veteranCount() - 2 >= witnesses.veteransNeeded();
+    }
+
+    /** Whether a new term of its log would keep the routing term. See {@link Terms}. */
+    boolean hasSettledOwner() {
+      return before.complete().contains(owner()) && complete.contains(owner());
     }
 
     /** Whether it can spare a replica. */
@@ -76,6 +104,9 @@ final class Draft {
     }
 
     void makeOwner(NodeId node) {
+      if (!node.equals(owner())) {
+        witnesses.noteChange();
+      }
       Collections.swap(nodes, 0, nodes.indexOf(node));
       if (node.equals(successor)) {
         successor = null;
@@ -93,7 +124,8 @@ final class Draft {
           Optional.ofNullable(successor),
           active,
           splitting,
-          before.term());
+          before.term(),
+          witnesses.build());
     }
   }
 
@@ -238,6 +270,7 @@ final class Draft {
               | (group.formers.contains(node) ? 0 : 1L << 48)
               | ((long) kept(node) << 9)
               | (busy.contains(node) ? 1L << 8 : 0)
+              | (group.witnesses.nodes.contains(node) ? 1L << 7 : 0)
               | clash;
       if (cost < bestCost && !group.nodes.contains(node)) {
         best = node;
@@ -249,6 +282,7 @@ final class Draft {
 
   void replace(Group group, @Nullable NodeId leaving, NodeId newcomer) {
     group.formers.remove(newcomer);
+    group.witnesses.noteNewReplica(newcomer);
     kept.merge(newcomer, group.weight, Integer::sum);
     if (leaving == null) {
       group.nodes.add(newcomer);
@@ -258,6 +292,7 @@ final class Draft {
     group.nodes.set(group.nodes.indexOf(leaving), newcomer);
     group.complete.remove(leaving);
     group.formers.add(leaving);
+    group.witnesses.noteLeft(leaving);
     if (leaving.equals(group.successor)) {
       group.successor = null;
     }
@@ -308,7 +343,7 @@ final class Draft {
         group -> group.nodes.forEach(node -> kept.merge(node, group.weight, Integer::sum)));
   }
 
-  private Member member(NodeId node) {
+  Member member(NodeId node) {
     return requireNonNull(members.get(node));
   }
 }

@@ -17,7 +17,8 @@ import java.util.Set;
  * @param remove members that an operator gives up, each with whether that is by force
  * @param slow for members that ask for a change of that mark, whether they are {@link Member#slow}
  * @param spent the same for {@link Member#spent}
- * @param complete replicas that report holding all of a shard
+ * @param complete keepers that report holding all that they should of a shard. From its owner, that
+ *     also says that its term has opened
  * @param warm successors that report having a shard's state in memory, and owners that have that of
  *     its halves
  * @param commonEpoch for a pending history, the last epoch that every recovered log has closed

@@ -9,8 +9,8 @@ import java.util.TreeMap;
  *
  * @param kept those whose group it is in, owned or not
  * @param copying those of the kept of which it is not yet a complete replica
- * @param unsecured those that it holds, or held last, and of which no other node is a complete
- *     replica. It may have the only copy of some of their inputs
+ * @param unsecured those that it holds, or held last, and that could not recover without it. It may
+ *     have the only copy of some of their inputs
  */
 public record Holdings(int owned, int kept, int copying, int unsecured) {
   private static final Holdings NONE = new Holdings(0, 0, 0, 0);
@@ -20,7 +20,7 @@ public record Holdings(int owned, int kept, int copying, int unsecured) {
     Map<NodeId, Holdings> all = new TreeMap<>();
     roster.members().forEach(member -> all.put(member.id(), NONE));
     for (Shard shard : roster.shards()) {
-      for (NodeId holder : shard.holders()) {
+      for (NodeId holder : shard.logHolders()) {
         all.merge(holder, inOne(shard, holder), Holdings::plus);
       }
     }
@@ -29,7 +29,7 @@ public record Holdings(int owned, int kept, int copying, int unsecured) {
 
   public static Holdings of(Roster roster, NodeId node) {
     return roster.shards().stream()
-        .filter(shard -> shard.group().contains(node) || shard.formers().contains(node))
+        .filter(shard -> shard.isLogHeldBy(node))
         .map(shard -> inOne(shard, node))
         .reduce(NONE, Holdings::plus);
   }
@@ -40,7 +40,7 @@ public record Holdings(int owned, int kept, int copying, int unsecured) {
         place == 0 ? 1 : 0,
         place >= 0 ? 1 : 0,
         place >= 0 && !shard.complete().contains(node) ? 1 : 0,
-        shard.complete().stream().allMatch(node::equals) ? 1 : 0);
+        shard.canRecoverFrom(other -> !other.equals(node)) ? 0 : 1);
   }
 
   private Holdings plus(Holdings other) {

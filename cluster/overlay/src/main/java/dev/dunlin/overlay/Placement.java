@@ -1,5 +1,7 @@
 package dev.dunlin.overlay;
 
+import static dev.dunlin.core.Invariants.check;
+
 import dev.dunlin.core.NodeId;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -22,6 +24,11 @@ public final class Placement {
   /** The others must take a slow member's shards, so only one in this many is marked, or one. */
   private static final int MEMBERS_FOR_EACH_SLOW = 8;
 
+  /** A wide log commits on so many keepers, of twice as many less one. */
+  public static final int LOG_QUORUM = 4;
+
+  private static final int LOG_QUORUM_MAX = 8;
+
   private Placement() {}
 
   /**
@@ -29,7 +36,19 @@ public final class Placement {
    * is asked for.
    */
   public static Optional<Roster> next(Roster roster, Facts facts) {
+    return next(roster, facts, LOG_QUORUM);
+  }
+
+  /** The same with another {@link #LOG_QUORUM}. With 3, every log is narrow. */
+  public static Optional<Roster> next(Roster roster, Facts facts, int logQuorum) {
+    check(
+        logQuorum <= LOG_QUORUM_MAX, "a log's quorum of %d is over %d", logQuorum, LOG_QUORUM_MAX);
     Draft draft = new Draft(roster);
+    // An owner reports only once its log is open. That is about the keepers before any edit.
+    draft.groups.stream()
+        .filter(group ->
+            group.active && facts.complete().contains(new Facts.Replica(group.id(), group.owner())))
+        .forEach(group -> group.witnesses.noteOpened());
     if (draft.histories.isPending()) {
       facts.commonEpoch().ifPresent(epoch -> draft.histories = draft.histories.forkAfter(epoch));
     }
@@ -42,6 +61,11 @@ public final class Placement {
       Splits.begin(draft, new Balance(draft, facts.warm(), interrupted).run());
       Standbys.arrange(draft);
     }
+    new Witnessing(draft, logQuorum).run();
+    // A keeper that has no disk left is let go even if it is a veteran that is needed.
+    draft.groups.stream()
+        .filter(group -> group.witnesses.veteransNeeded() > 0)
+        .forEach(group -> group.active &= group.build().canRecoverFrom(draft::isUp));
     for (Member member : List.copyOf(draft.members.values())) {
       if (member.draining()
           && draft.groups.stream().noneMatch(group -> group.isHeldBy(member.id()))) {
@@ -70,10 +94,15 @@ public final class Placement {
         throw new IllegalArgumentException(
             "no survivor is a replica of shard " + group.id().number());
       }
+      Shard shard = group.build();
       boolean isWhole =
-          group.complete.stream().anyMatch(draft.members::containsKey)
-              || (draft.members.keySet().containsAll(group.nodes)
-                  && draft.members.keySet().containsAll(group.formers));
+          shard.canRecoverFrom(draft.members::containsKey)
+              || (shard.isWholeOnOwner() && draft.members.containsKey(shard.owner()));
+      if (!isWhole && !force && shard.complete().stream().anyMatch(draft.members::containsKey)) {
+        throw new IllegalArgumentException(
+            "the survivors may lack the last writes of shard %d: those were saved on its owner and some of its other keepers, and too few of these survive. Recover the folder of its owner or of more keepers, or use --force to give up whatever they lack"
+                .formatted(group.id().number()));
+      }
       if (!isWhole && !force) {
         throw new IllegalArgumentException(
             "no survivor has a complete copy of shard %d: its replicas among them were still copying, or had just restarted. Recover the folder of another replica, or use --force to give up whatever they lack"
@@ -81,6 +110,10 @@ public final class Placement {
       }
       group.nodes.retainAll(draft.members.keySet());
       group.formers.retainAll(draft.members.keySet());
+      group.witnesses.forget(
+          shard.logHolders().stream().filter(node -> !draft.members.containsKey(node)).toList());
+      group.witnesses.veterans.clear();
+      group.witnesses.noteChange();
       group.complete.clear();
       group.successor = null;
       group.active = false;
@@ -135,7 +168,12 @@ public final class Placement {
       // Judged here, since replicas may have failed after the operator asked.
       boolean isAwaited =
           draft.groups.stream()
-              .anyMatch(group -> group.isHeldBy(id) && interrupted.containsAll(group.complete));
+              .filter(group -> group.isHeldBy(id))
+              .map(Draft.Group::build)
+              .anyMatch(shard ->
+                  shard
+                      .awaitedBeside(node -> !node.equals(id) && !interrupted.contains(node))
+                      .contains(id));
       boolean mayGo = !isLastReplica && (!isAwaited || facts.remove().getOrDefault(id, false));
       if (draft.members.containsKey(id) && !draft.isUp(id) && mayGo) {
         draft.members.remove(id);
@@ -144,8 +182,11 @@ public final class Placement {
           draft.beginHistory();
         }
         draft.groups.forEach(group -> {
-          group.nodes.remove(id);
+          if (group.nodes.remove(id)) {
+            group.witnesses.noteChange();
+          }
           group.formers.remove(id);
+          group.witnesses.forget(List.of(id));
           if (group.owner().equals(group.successor)) {
             group.successor = null;
           }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,7 @@ final class Repair {
   void run() {
     for (Draft.Group group : draft.groups) {
       updateTrust(group);
-      boolean safe = isSafe(group);
+      boolean safe = group.build().canRecoverFrom(draft::isUp);
       if (safe) {
         chooseOwner(group);
         fill(group);
@@ -53,30 +52,19 @@ final class Repair {
   }
 
   private void updateTrust(Draft.Group group) {
-    for (NodeId node : group.nodes) {
+    for (NodeId node : group.keepers()) {
       if (group.active && facts.complete().contains(new Facts.Replica(group.id(), node))) {
-        group.complete.add(node);
+        (group.nodes.contains(node) ? group.complete : group.witnesses.veterans).add(node);
       }
     }
     if (group.isSettled()) {
       group.formers.clear();
     }
     group.complete.removeAll(interrupted);
+    group.witnesses.veterans.removeAll(interrupted);
     if (interrupted.contains(group.successor)) {
       group.successor = null;
     }
-  }
-
-  /**
-   * The owner will hear every holder that is up. A complete replica has been in each group that
-   * could commit, so it both has every committed record and fences all earlier owners. Without one,
-   * every holder has restarted, and any two may have come back with old disks. An old disk looks
-   * sound, so only hearing all of them is sure to find every acknowledged record. No time limit
-   * ends that wait: only an operator who removes a holder does.
-   */
-  private boolean isSafe(Draft.Group group) {
-    return !group.complete.isEmpty()
-        || Stream.concat(group.nodes.stream(), group.formers.stream()).allMatch(draft::isUp);
   }
 
   /**

@@ -169,14 +169,11 @@ public record Roster(
     return members.stream().filter(member -> member.address().equals(address)).findFirst();
   }
 
-  /** The holders without which a shard cannot go on: those that are down, if none is complete. */
+  /** The holders that are down, and without which a shard cannot go on. */
   public List<Member> awaitedBy(Shard shard) {
-    return shard.complete().isEmpty()
-        ? shard.holders().stream()
-            .flatMap(node -> member(node).stream())
-            .filter(holder -> !holder.isUp())
-            .toList()
-        : List.of();
+    return shard.awaitedBeside(node -> member(node).filter(Member::isUp).isPresent()).stream()
+        .flatMap(node -> member(node).stream())
+        .toList();
   }
 
   /** The members that some shard waits for. */
@@ -191,7 +188,9 @@ public record Roster(
   /** Whether the last version can be read: every shard is active, or its owner has all of it. */
   public boolean isReadable() {
     return isActive()
-        || shards.stream().allMatch(shard -> shard.complete().contains(shard.owner()));
+        || shards.stream()
+            .allMatch(shard ->
+                shard.active() ? shard.complete().contains(shard.owner()) : shard.isWholeOnOwner());
   }
 
   /** Whether some shard is loaded, as a whole or as halves, only so that it can move or split. */

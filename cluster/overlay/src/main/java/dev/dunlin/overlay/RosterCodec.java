@@ -10,7 +10,10 @@ import java.util.OptionalLong;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
+
+  /** Its shards have no witnesses. */
+  private static final int FORMAT_8_VERSION = 6;
 
   /** Its members are never spent, and those that are down have no last process. */
   private static final int FORMAT_7_VERSION = 5;
@@ -64,7 +67,7 @@ public final class RosterCodec {
     long cluster = in.readLong();
     long number = in.readLong();
     List<Member> members = in.readList(each -> readMember(each, version));
-    List<Shard> shards = in.readList(each -> readShard(each, isReleased));
+    List<Shard> shards = in.readList(each -> readShard(each, version));
     int gridWidth = in.readInt();
     boolean standby = in.readBoolean();
     int nextNodeNumber = in.readInt();
@@ -152,14 +155,20 @@ public final class RosterCodec {
         .writeList(shard.successor().stream().toList(), RosterCodec::writeNode)
         .writeBoolean(shard.active())
         .writeBoolean(shard.splitting())
-        .writeLong(shard.term());
+        .writeLong(shard.term())
+        .writeList(shard.witnesses().nodes(), RosterCodec::writeNode)
+        .writeList(shard.witnesses().formers(), RosterCodec::writeNode)
+        .writeList(shard.witnesses().veterans(), RosterCodec::writeNode)
+        .writeInt(shard.witnesses().quorum())
+        .writeInt(shard.witnesses().veteransNeeded())
+        .writeBoolean(shard.witnesses().hasOpened());
   }
 
   private static void writeNode(NodeId node, WireWriter out) {
     out.writeInt(node.number());
   }
 
-  private static Shard readShard(WireReader in, boolean isReleased) {
+  private static Shard readShard(WireReader in, int version) {
     return new Shard(
         new ShardId(in.readInt()),
         in.readLong(),
@@ -170,7 +179,13 @@ public final class RosterCodec {
         readNodes(in).stream().findFirst(),
         in.readBoolean(),
         in.readBoolean(),
-        isReleased ? 0 : in.readLong());
+        version == RELEASED_VERSION ? 0 : in.readLong(),
+        version > FORMAT_8_VERSION ? readWitnesses(in) : Witnesses.NONE);
+  }
+
+  private static Witnesses readWitnesses(WireReader in) {
+    return new Witnesses(
+        readNodes(in), readNodes(in), readNodes(in), in.readInt(), in.readInt(), in.readBoolean());
   }
 
   private static List<NodeId> readNodes(WireReader in) {

@@ -72,7 +72,7 @@ public final class Terms {
     return (roster.routing() > number
             || !(loss.isAmong(ownersOf(roster)) || loss.hitsGuest(Hosts.of(roster))))
         && roster.shards().stream()
-            .allMatch(shard -> shard.term() > number || !loss.isAmong(shard.holders()));
+            .allMatch(shard -> shard.term() > number || !loss.isAmong(shard.logHolders()));
   }
 
   private static boolean keepsGuests(Roster before, Roster after, Hosts hosts) {
@@ -84,14 +84,16 @@ public final class Terms {
 
   private static boolean keepsTerm(
       Roster before, Shard old, Roster after, Shard shard, Collection<Loss> losses) {
-    List<NodeId> holders = shard.holders();
+    List<NodeId> holders = shard.logHolders();
     // The last replica to become complete had opened this term, so nobody waits for the formers.
     boolean dropsFormers =
         shard.formers().isEmpty() && shard.complete().size() == Founding.GROUP_SIZE;
     return old.active()
         && shard.active()
-        && old.hasGroupOf(shard)
+        && old.hasKeepersOf(shard)
         && (dropsFormers || old.formers().equals(shard.formers()))
+        && (shard.witnesses().formers().isEmpty()
+            || old.witnesses().formers().equals(shard.witnesses().formers()))
         && holders.stream().allMatch(node -> processOf(before, node) == processOf(after, node))
         && losses.stream().noneMatch(loss -> loss.isAmong(holders));
   }

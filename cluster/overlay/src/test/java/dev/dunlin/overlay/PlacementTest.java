@@ -602,7 +602,7 @@ class PlacementTest {
     return new Facts.Started("host:" + node, "machine" + node % machines, "", ++processes);
   }
 
-  private static Roster next(Roster roster, Set<NodeId> down, List<Facts.Started> started) {
+  static Roster next(Roster roster, Set<NodeId> down, List<Facts.Started> started) {
     return Placement.next(
             roster,
             new Facts(
@@ -620,7 +620,7 @@ class PlacementTest {
         .orElseThrow();
   }
 
-  private static Roster drained(Roster roster, Set<NodeId> leaving) {
+  static Roster drained(Roster roster, Set<NodeId> leaving) {
     return settle(Placement.next(roster, draining(leaving)).orElseThrow());
   }
 
@@ -639,7 +639,7 @@ class PlacementTest {
         false);
   }
 
-  private static Roster remove(Roster roster, NodeId node, boolean force) {
+  static Roster remove(Roster roster, NodeId node, boolean force) {
     Set<NodeId> gone = Set.of(node);
     return Placement.next(
             roster,
@@ -658,7 +658,7 @@ class PlacementTest {
         .orElseThrow();
   }
 
-  private static Roster settle(Roster start) {
+  static Roster settle(Roster start) {
     return settle(start, Set.of());
   }
 
@@ -674,7 +674,7 @@ class PlacementTest {
     throw new AssertionError("still changing after " + STEPS_MAX + " rosters");
   }
 
-  private static Facts reports(Roster roster) {
+  static Facts reports(Roster roster) {
     return reports(roster, Set.of());
   }
 
@@ -683,7 +683,7 @@ class PlacementTest {
     Set<Facts.Replica> complete = new HashSet<>();
     Set<Facts.Replica> warm = new HashSet<>();
     for (Shard shard : roster.shards()) {
-      shard.group().forEach(node -> complete.add(new Facts.Replica(shard.id(), node)));
+      shard.keepers().forEach(node -> complete.add(new Facts.Replica(shard.id(), node)));
       if (shard.splitting()) {
         warm.add(new Facts.Replica(shard.id(), shard.owner()));
       }

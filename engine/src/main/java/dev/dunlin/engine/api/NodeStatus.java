@@ -1,6 +1,7 @@
 package dev.dunlin.engine.api;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -50,16 +51,24 @@ public record NodeStatus(
     return shard.active() && knowsRoster() && (ready || !roster.isServing(node));
   }
 
-  /** How many of a shard's replicas are known to be complete now. */
+  /**
+   * How many of a shard's replicas are known to be complete now. Operators wait for three before
+   * they stop another node, so it stays below that while a witness has yet to catch up.
+   */
   public int completeCount(Shard shard) {
-    return knowsRoster() ? shard.complete().size() : 0;
+    boolean awaitsWitness =
+        shard.witnesses().isWide()
+            && !shard.witnesses().nodes().stream().allMatch(shard::isVeteran);
+    return knowsRoster()
+        ? Math.min(shard.complete().size(), Founding.GROUP_SIZE - (awaitsWitness ? 1 : 0))
+        : 0;
   }
 
   /** The holders without which a shard cannot go on. */
   public List<Member> awaitedBy(Shard shard) {
     return silent.isEmpty()
         ? roster.awaitedBy(shard)
-        : silent.stream().filter(member -> shard.holders().contains(member.id())).toList();
+        : silent.stream().filter(member -> shard.isLogHeldBy(member.id())).toList();
   }
 
   /** Clients leave a node that is about to lose its shards while it can still answer them. */

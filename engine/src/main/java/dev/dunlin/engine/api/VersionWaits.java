@@ -27,7 +27,7 @@ public final class VersionWaits {
     PAUSE,
     /** It kept the epoch open after it had heard that another node closed it. */
     CLOSE,
-    /** It acknowledged a shard's records after both other replicas had synced them. */
+    /** It was the last keeper to acknowledge a shard's records. A wide log does not wait for it. */
     REPLICATION,
     /** Its rows for a route came after those of all other senders. */
     EXCHANGE;

@@ -23,6 +23,13 @@ import picocli.CommandLine.Option;
 /** {@code dunlin node}. */
 @Command(name = "node", description = "Run one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
+  /**
+   * With 5, a wide log commits on five of nine keepers, and so stops less often when many nodes die
+   * at once. That is off because it sends and syncs each record twice more. With 3, no log is wide.
+   * Set it on every node, to compare them. See journal/wide-log.md.
+   */
+  private static final String LOG_QUORUM_PROPERTY = "dunlin.logQuorum";
+
   @Option(names = "--dir", required = true, paramLabel = "D", description = "The node's folder.")
   private @Nullable Path directory;
 
@@ -178,6 +185,8 @@ final class NodeCommand implements Callable<Integer> {
             Settings.DEFAULT
                 .withEpochMillis(epochMillis)
                 .withCheckpointMillis(checkpointMillis)
+                .withLogQuorum(
+                    Integer.getInteger(LOG_QUORUM_PROPERTY, Settings.DEFAULT.logQuorum()))
                 .withLifetimes(new Lifetimes(rememberWrites, keepChanges))
                 .withBuilds(
                     buildSlices == null ? BuildSettings.DEFAULT : BuildSettings.slow(buildSlices)));

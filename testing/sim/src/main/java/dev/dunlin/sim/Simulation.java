@@ -32,6 +32,9 @@ public final class Simulation {
 
   private static final int OUTAGE_NODES_MIN = 5;
 
+  /** The wide logs of every fifth seed commit on five of nine. */
+  private static final int OTHER_LOG_QUORUM = 5;
+
   /** Nodes of odd seeds have only so much room for caches. */
   private static final List<Long> CACHE_BYTES = List.of(1L, 20_000L, 60_000L);
 
@@ -86,7 +89,13 @@ public final class Simulation {
             : mix == Workload.Mix.STREAMING
                 ? Layout.drawWithSeveralHops(random)
                 : Layout.draw(random);
-    stage = new Stage(layout, mix, random.split(), options.trace());
+    int logQuorum = seed % 5 == 4 ? OTHER_LOG_QUORUM : layout.settings().logQuorum();
+    stage =
+        new Stage(
+            layout.with(layout.settings().withLogQuorum(logQuorum)),
+            mix,
+            random.split(),
+            options.trace());
     kinds = options.kinds().orElse(drawKinds(seed, random.split()));
     limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);
     if (seed % 2 != 0) {
@@ -179,6 +188,7 @@ public final class Simulation {
       case OUTAGE -> rideOutAnOutage();
       case ROLL_BACK_TWO -> stage.rollBackTwo(ROLLBACK_MICROS_MIN + ROLLBACK_AGE.draw(random));
       case ROLL_BACK_GROWN -> stage.rollBackGrown();
+      case LOSE_QUORUM -> stage.loseQuorum();
       default -> stage.inject(fault);
     }
   }

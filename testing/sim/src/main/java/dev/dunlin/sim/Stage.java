@@ -45,6 +45,9 @@ final class Stage {
   /** Clients go on for this long into a fault. More would only make runs slow. */
   private static final long BUSY_MICROS = 6_000_000;
 
+  /** Less than it takes a link to give up. Not every workload says where its rows went. */
+  private static final long LAG_MICROS_MAX = 2_000_000;
+
   private record Repair(NodeProcess process, ShardId shard) {}
 
   final Scheduler scheduler;
@@ -87,6 +90,27 @@ final class Stage {
     // Not every workload says where its rows went.
     boolean isKnown = !holders.isEmpty() && cluster.machines().containsAll(holders);
     tally(Fault.ROLL_BACK_TWO, faults.rollBackTwo(isKnown ? holders : cluster.machines(), older));
+  }
+
+  /** See {@link Fault#LOSE_QUORUM}. The quorum stops at the moment of the acknowledgment. */
+  void loseQuorum() {
+    awaitCalm();
+    Map<Machine, Machine.Backup> copies = copyDisks();
+    Optional<Faults.Lag> lag = faults.lagSomeKeepers();
+    if (lag.isEmpty()) {
+      checker.tally("faults that needed a wide log, skipped");
+      return;
+    }
+    List<Machine> quorum = lag.get().quorum();
+    List<Machine> earlier = checker.holdersOfLastSaved();
+    scheduler.runUntil(
+        () ->
+            !checker.holdersOfLastSaved().equals(earlier)
+                && !checker.holdersOfLastSaved().isEmpty()
+                && quorum.containsAll(checker.holdersOfLastSaved()),
+        LAG_MICROS_MAX);
+    tally(Fault.LOSE_QUORUM, faults.loseQuorum(quorum, copies));
+    lag.get().end().run();
   }
 
   /** The cluster grows, if it is small, and then some of its earlier nodes forget that. */

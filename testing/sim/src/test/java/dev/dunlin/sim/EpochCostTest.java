@@ -96,7 +96,8 @@ class EpochCostTest {
     double rows = (double) (WRITE_ROWS * (answers.size() - writesBefore)) / nodeEpochs;
     double messages = traffic.mean().messages() / 2 * NODES / nodeEpochs;
     double frames = (double) traffic.frameCount() / nodeEpochs;
-    double records = (double) (checker.inputRecordCount() - recordsBefore) / 3 / nodeEpochs;
+    int copies = cluster.rosters().newest().shards().getFirst().keepers().size();
+    double records = (double) (checker.inputRecordCount() - recordsBefore) / copies / nodeEpochs;
     double syncs = (double) (syncCount() - syncsBefore) / nodeEpochs;
     System.out.printf(
         Locale.ROOT,

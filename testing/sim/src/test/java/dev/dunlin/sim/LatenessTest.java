@@ -30,7 +30,7 @@ class LatenessTest {
   enum Victim {
     OWNER,
     FOLLOWER,
-    /** It keeps no shard, and only serves clients. */
+    /** It keeps no replica. It serves clients, and may be a witness. */
     SPARE
   }
 
@@ -42,6 +42,8 @@ class LatenessTest {
     SLOW_CPU,
     /** Its link has 2.5 Mbit/s, and adds 20 ms each way. */
     SLOW_LINK,
+    /** Each sync of its log takes 200 ms, which is too little to be voted out for. */
+    SLOW_DISK,
     /** It is paused for 400 ms of each second. */
     PAUSES,
     /** It is paused for good, and so voted out. */
@@ -63,14 +65,16 @@ class LatenessTest {
     "OWNER,    FREEZE,     90, 1500",
     "OWNER,    KILL,       50,  500",
     "FOLLOWER, SLOW_ROWS,  50,   90",
-    // Its spare loads the event loop on which commits wait, for the 3 s until that rests.
+    // Its spare loads the event loop on which its host waits for it as a guest, until that rests.
     "FOLLOWER, SLOW_CPU,  160,  240",
-    "FOLLOWER, SLOW_LINK, 180,  240",
+    "FOLLOWER, SLOW_LINK, 120,  160",
+    "FOLLOWER, SLOW_DISK,  50,   90",
     "FOLLOWER, PAUSES,     90,  500",
     "FOLLOWER, FREEZE,     90, 1500",
     "FOLLOWER, KILL,       50,  500",
     "SPARE,    SLOW_CPU,   50,   90",
     "SPARE,    SLOW_LINK, 120,  160",
+    "SPARE,    SLOW_DISK,  50,   90",
     "SPARE,    PAUSES,     90,  500",
     "SPARE,    FREEZE,     90, 1500",
     "SPARE,    KILL,       50,  500",
@@ -127,6 +131,7 @@ class LatenessTest {
           console.scheduler.after(micros + 400 * MILLI, process::resume);
         }
       }
+      case SLOW_DISK -> machine.log().addLag(200 * MILLI);
       case FREEZE -> process.pause();
       case KILL -> cluster.stop(machine, Cluster.Ending.KILL);
     }

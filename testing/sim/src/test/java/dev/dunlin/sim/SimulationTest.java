@@ -50,6 +50,8 @@ class SimulationTest {
   void theKindsThatOnlyLaterSeedsDrawKeepThePromises() {
     List<Fault> kinds = new ArrayList<>(Fault.of(Fault.FIRST_SEED_OF_ALL_KINDS));
     kinds.removeAll(Fault.of(0));
+    // It needs guests, and has a test of its own.
+    kinds.remove(Fault.LOSE_QUORUM);
     Simulation.Options options =
         new Simulation.Options(Optional.of(kinds), Optional.empty(), Optional.empty());
     Seeds seeds = Seeds.run(0, 16, options, System.out);
@@ -93,6 +95,21 @@ class SimulationTest {
     assertThat(seeds.failures()).isEmpty();
     assertThat(seeds.tallies())
         .containsKeys("writes saved by the route", "results compared", "subscriptions resumed");
+  }
+
+  @Test
+  void wideLogsKeepWhatOnlyAQuorumHad() {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.of(List.of(Fault.LOSE_QUORUM)),
+            Optional.empty(),
+            Optional.of(Workload.Mix.LIGHT),
+            /* hasGuests= */ true);
+    Seeds seeds = Seeds.run(Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS_MAX / 25, options, System.out);
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies())
+        .containsKeys(
+            "faults of kind LOSE_QUORUM", "rows saved before all keepers of a wide log had them");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.overlay.Awaited;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Shard;
@@ -102,7 +103,7 @@ public record SystemTables(
         new Listing(
             "shard_id:INTEGER, first_hash:BIGINT, last_hash:BIGINT, owner:INTEGER,"
                 + " second_replica:INTEGER, third_replica:INTEGER, complete:INTEGER,"
-                + " active:BOOLEAN, successor:INTEGER, waiting_for");
+                + " active:BOOLEAN, successor:INTEGER, waiting_for, witnesses, log_quorum:INTEGER");
     for (Shard shard : status.roster().shards()) {
       rows.add(
           shard.id().number(),
@@ -114,9 +115,20 @@ public record SystemTables(
           status.completeCount(shard),
           status.isActive(shard),
           shard.successor().map(NodeId::number).orElse(null),
-          Awaited.addresses(status.awaitedBy(shard)).orElse(null));
+          Awaited.addresses(status.awaitedBy(shard)).orElse(null),
+          witnesses(shard),
+          Math.max(Founding.GROUP_SIZE, shard.witnesses().quorum()));
     }
     return rows;
+  }
+
+  private static @Nullable String witnesses(Shard shard) {
+    List<NodeId> nodes = shard.witnesses().nodes();
+    return nodes.isEmpty()
+        ? null
+        : nodes.stream()
+            .map(node -> Integer.toString(node.number()))
+            .collect(Collectors.joining(", "));
   }
 
   /** A group is short after one of its nodes was removed, until another can take its place. */

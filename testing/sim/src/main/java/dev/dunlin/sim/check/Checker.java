@@ -6,6 +6,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Relation;
@@ -183,6 +184,12 @@ public final class Checker {
       Invariant.SAVED_MEANS_ON_THREE_DISKS.require(
           copies >= COPIES,
           () -> "key %s of %s is on %s disks at position %s".formatted(key, id, copies, position));
+      requireQuorum(
+          requireNonNull(disks.get(holdersOfLastSaved.getFirst())).piecesOf(id, epoch).stream()
+              .filter(piece -> hasKey(piece, table, key))
+              .findFirst()
+              .orElseThrow()
+              .place());
     }
     long last = known.firstEpochFrom(saved.version());
     if (disks.values().stream()
@@ -192,7 +199,31 @@ public final class Checker {
     }
   }
 
-  /** How many input records all machines have synced, each counted on every replica. */
+  /** The record may have been committed in its own term, or in any later one. */
+  private void requireQuorum(DiskAudit.Place place) {
+    long zoneCount = holdersOfLastSaved.stream().map(Machine::zone).distinct().count();
+    Optional<Shard> committer =
+        rosters.tailMap(place.term()).values().stream()
+            .flatMap(roster ->
+                roster.shards().stream()
+                    .filter(shard -> shard.active() && shard.id().lineage().contains(place.shard()))
+                    .filter(shard -> holdersOfLastSaved.size() >= shard.witnesses().quorum())
+                    .filter(shard ->
+                        zoneCount
+                            >= shard.group().stream()
+                                .map(node -> cluster.machine(roster, node).zone())
+                                .distinct()
+                                .count()))
+            .findFirst();
+    Invariant.SAVED_MEANS_ON_A_QUORUM.require(
+        committer.isPresent(), () -> "%s is only on %s".formatted(place, holdersOfLastSaved));
+    if (holdersOfLastSaved.size() < committer.orElseThrow().keepers().size()
+        && committer.orElseThrow().witnesses().quorum() > 0) {
+      tally("rows saved before all keepers of a wide log had them");
+    }
+  }
+
+  /** How many input records all machines have synced, each counted on every keeper. */
   public long inputRecordCount() {
     return disks.values().stream().mapToLong(DiskAudit::inputCount).sum();
   }
@@ -204,7 +235,7 @@ public final class Checker {
     return disks.values().stream()
         .flatMap(disk -> disk.piecesOf(id, epoch).stream())
         .filter(piece -> hasKey(piece, table, key))
-        .mapToLong(DiskAudit.Piece::index)
+        .mapToLong(piece -> piece.place().index())
         .min()
         .orElseThrow(() ->
             Invariant.SAVED_MEANS_ON_THREE_DISKS.violated(

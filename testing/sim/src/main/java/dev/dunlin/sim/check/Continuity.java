@@ -66,11 +66,13 @@ final class Continuity {
           old.owner().equals(shard.owner())
               && shard.complete().contains(shard.owner())
               && old.complete().contains(old.owner());
-      if (old.hasGroupOf(shard)
+      if (old.hasKeepersOf(shard)
           && (old.formers().equals(shard.formers()) || shard.complete().size() == 3)
-          && areUndisturbed(shard.holders(), old.term(), before.roster(), now.roster())) {
+          && (old.witnesses().formers().equals(shard.witnesses().formers())
+              || shard.witnesses().formers().isEmpty())
+          && areUndisturbed(shard.logHolders(), old.term(), before.roster(), now.roster())) {
         String name = "shard " + shard.id().number();
-        if (shard.holders().contains(now.process().database().status().node())) {
+        if (shard.isLogHeldBy(now.process().database().status().node())) {
           requireSame(
               "the log of " + name,
               before,

@@ -1,6 +1,7 @@
 package dev.dunlin.sim.check;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.RoutedRows;
@@ -27,7 +28,9 @@ final class DiskAudit {
   private static final Pattern SEGMENT = Pattern.compile("input-(\\d+)(?:-(\\w+))?\\.log");
   private static final int MAGIC = 0x44554E4C;
   private static final int KIND_AT = 6;
+  private static final int SHARD_AT = 8;
   private static final int LENGTH_AT = 12;
+  private static final int STAMP_AT = 16;
   private static final int INDEX_AT = 32;
   private static final int EPOCH_AT = 40;
   private static final int CHECKSUM_AT = 56;
@@ -38,7 +41,10 @@ final class DiskAudit {
   /**
    * Some rows of a write, their record's place in its shard's log, and the way by which they came.
    */
-  record Piece(long index, Batch rows, boolean isRouted) {}
+  record Piece(Place place, Batch rows, boolean isRouted) {}
+
+  /** A record's shard, the roster that began the term in which it was made, and its index. */
+  record Place(ShardId shard, long term, long index) {}
 
   private final Drive disk;
   private final Map<String, Long> offsets = new HashMap<>();
@@ -112,25 +118,30 @@ final class DiskAudit {
       if (header.getInt(CHECKSUM_AT) == (int) checksum.getValue()
           && header.getShort(KIND_AT) == INPUT) {
         inputCount++;
-        note(Command.decode(payload), file, header.getLong(EPOCH_AT), header.getLong(INDEX_AT));
+        Place place =
+            new Place(
+                new ShardId(header.getInt(SHARD_AT)),
+                header.getLong(STAMP_AT),
+                header.getLong(INDEX_AT));
+        note(Command.decode(payload), file, header.getLong(EPOCH_AT), place);
       }
       offset += HEADER_BYTES + length;
     }
     return offset;
   }
 
-  private void note(Command command, String file, long epoch, long index) {
+  private void note(Command command, String file, long epoch, Place place) {
     if (command instanceof Command.Prepare prepare) {
-      note(prepare.piece(), file, epoch, index);
+      note(prepare.piece(), file, epoch, place);
     } else if (command instanceof Command.Write write) {
-      note(file, new Logged(write.id(), epoch), new Piece(index, write.mutation().rows(), false));
+      note(file, new Logged(write.id(), epoch), new Piece(place, write.mutation().rows(), false));
     } else if (command instanceof Command.RoutedWrites routed) {
       for (RoutedRows rows : routed.tables()) {
         for (int row = 0; row < rows.rows().size(); row++) {
           note(
               file,
               new Logged(rows.idAt(row), epoch),
-              new Piece(index, rows.puts().slice(row, row + 1), true));
+              new Piece(place, rows.puts().slice(row, row + 1), true));
         }
       }
     } else if (command instanceof Command.Define(long _, long _, Definition.Replace replace)) {

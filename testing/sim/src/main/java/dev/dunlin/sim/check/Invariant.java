@@ -34,6 +34,8 @@ public enum Invariant {
   REFUSED_WRITES_NEVER_SHOW,
   /** When a write is acknowledged, each of its rows is synced on three disks. */
   SAVED_MEANS_ON_THREE_DISKS,
+  /** They are on as many disks as a wide log's quorum, and in as many zones as the replicas. */
+  SAVED_MEANS_ON_A_QUORUM,
   /** After a last crash of every node, the tables hold every saved write. */
   NOTHING_SAVED_IS_LOST,
   /**

@@ -62,7 +62,12 @@ public enum Fault {
   /** A node's link carries few bytes a second, and delays each message. */
   SLOW_LINK,
   /** A node is paused again and again, mostly too briefly to be voted out. */
-  STUTTER;
+  STUTTER,
+  /**
+   * Some keepers of a wide log lag, and a write is acknowledged without them. Its quorum then
+   * stops. Up to two of those return with old or empty disks, and the others return late.
+   */
+  LOSE_QUORUM;
 
   /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
   public static final long FIRST_SEED_OF_ALL_KINDS = 100_000_000;

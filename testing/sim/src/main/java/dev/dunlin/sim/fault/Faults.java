@@ -2,9 +2,12 @@ package dev.dunlin.sim.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Drive;
@@ -24,6 +27,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Harms a cluster, and in time undoes the harm. */
 public final class Faults {
@@ -38,6 +43,9 @@ public final class Faults {
 
   /** A larger cluster would only make its run slow. */
   private static final int GROWING_NODES_MAX = 7;
+
+  /** The first byte of each of the log's messages. */
+  private static final byte LOG_TAG = 2;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -144,7 +152,7 @@ public final class Faults {
       case DRAIN -> {
         return drain(one);
       }
-      case OUTAGE, ROLL_BACK_TWO, ROLL_BACK_GROWN ->
+      case OUTAGE, ROLL_BACK_TWO, ROLL_BACK_GROWN, LOSE_QUORUM ->
           throw new IllegalArgumentException(fault + " takes several steps");
     }
     return true;
@@ -172,6 +180,71 @@ public final class Faults {
       boolean isEmptied = machine.equals(stale.getLast()) && random.nextInt(3) == 0;
       machine.restore(
           isEmptied ? Machine.Backup.EMPTY : requireNonNull(copies.get(machine)), machine.drives());
+    }
+    return true;
+  }
+
+  /**
+   * Begins {@link Fault#LOSE_QUORUM}: holds up the log's messages of as many keepers of one wide
+   * log as its commits can do without. None of them owns a shard. Empty if there is no such log.
+   */
+  public Optional<Lag> lagSomeKeepers() {
+    Roster roster = cluster.rosters().newest();
+    Shard shard = roster.shards().get(random.nextInt(roster.shards().size()));
+    if (shard.witnesses().quorum() == 0) {
+      return Optional.empty();
+    }
+    List<NodeId> keepers = new ArrayList<>(shard.keepers());
+    Collections.shuffle(keepers, random);
+    List<Machine> laggards = new ArrayList<>();
+    List<Machine> quorum =
+        new ArrayList<>(keepers.stream().map(node -> cluster.machine(roster, node)).toList());
+    Set<String> zones = zonesOf(shard.group().stream().map(node -> cluster.machine(roster, node)));
+    for (NodeId node : keepers) {
+      Machine keeper = cluster.machine(roster, node);
+      if (quorum.size() > shard.witnesses().quorum()
+          && roster.shards().stream().noneMatch(any -> any.owner().equals(node))
+          && zonesOf(quorum.stream().filter(other -> !other.equals(keeper))).size()
+              >= zones.size()) {
+        quorum.remove(keeper);
+        laggards.add(keeper);
+      }
+    }
+    scheduler.note(() -> "FAULT LOSE_QUORUM: the logs of %s lag".formatted(laggards));
+    List<Runnable> undo =
+        laggards.stream()
+            .map(laggard -> loseMessages(laggard, message -> message[0] == LOG_TAG))
+            .toList();
+    return Optional.of(new Lag(quorum, () -> lastFor(0, () -> undo.forEach(Runnable::run))));
+  }
+
+  /** The keepers that do not lag, and what ends the others' lag. */
+  public record Lag(List<Machine> quorum, Runnable end) {}
+
+  private static Set<String> zonesOf(Stream<Machine> machines) {
+    return machines.map(Machine::zone).collect(Collectors.toSet());
+  }
+
+  /**
+   * Ends {@link Fault#LOSE_QUORUM}. Returns false, having done nothing, if that would go past the
+   * promise.
+   */
+  public boolean loseQuorum(List<Machine> quorum, Map<Machine, Machine.Backup> copies) {
+    List<Machine> stale = quorum.subList(0, random.nextInt(4) == 0 ? random.nextInt(2) : 2);
+    if (!losses.allows(stale, Fault.LOSE_QUORUM, areOver())) {
+      return false;
+    }
+    scheduler.note(() -> "FAULT LOSE_QUORUM of %s, with %s rolled back".formatted(quorum, stale));
+    for (Machine machine : quorum) {
+      if (stale.contains(machine)) {
+        crash(machine);
+        losses.add(machine);
+        machine.restore(
+            random.nextInt(3) == 0 ? Machine.Backup.EMPTY : requireNonNull(copies.get(machine)),
+            machine.drives());
+      } else {
+        lastFor(LATE_MICROS_MIN + LASTING.draw(random), stop(machine));
+      }
     }
     return true;
   }

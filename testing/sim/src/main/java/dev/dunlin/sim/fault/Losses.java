@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Keeps the loss of data inside the promise: fewer than three replicas of a group fail before it is
+ * Keeps the loss of data inside the promise: fewer than three holders of a log fail before it is
  * whole again, and a majority of the members keeps its disks.
  */
 final class Losses {
@@ -112,7 +112,7 @@ final class Losses {
       flaws.removeIf(flaw -> !flaw.drive().list().contains(flaw.file()));
     }
     for (Shard shard : roster.shards()) {
-      for (NodeId node : shard.holders()) {
+      for (NodeId node : shard.logHolders()) {
         holders
             .computeIfAbsent(shard.id(), this::inheritedHolders)
             .add(cluster.machine(roster, node));

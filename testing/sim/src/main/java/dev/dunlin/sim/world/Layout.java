@@ -123,13 +123,17 @@ public record Layout(
   }
 
   public Layout withBuilds(BuildSettings builds) {
+    return with(settings.withBuilds(builds));
+  }
+
+  public Layout with(Settings others) {
     return new Layout(
         nodes,
         gridWidth,
         shardsPerNode,
         workersMax,
         standby,
-        settings.withBuilds(builds),
+        others,
         task,
         sync,
         message,

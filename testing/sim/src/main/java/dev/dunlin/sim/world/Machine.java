@@ -169,7 +169,7 @@ public final class Machine {
     lossesUnder.put(peer, roster);
   }
 
-  String zone() {
+  public String zone() {
     return zone;
   }
 

@@ -37,10 +37,15 @@ public final class Rosters {
     watchers.add(watcher);
   }
 
-  /** Whether every shard of the newest has three complete replicas. */
+  /**
+   * Whether every shard of the newest has three complete replicas, and only veterans as witnesses.
+   */
   public boolean isWhole() {
     return newest.shards().stream()
-        .allMatch(shard -> shard.active() && shard.complete().size() == Founding.GROUP_SIZE);
+        .allMatch(shard ->
+            shard.active()
+                && shard.complete().size() == Founding.GROUP_SIZE
+                && shard.witnesses().areSettled());
   }
 
   void adopted(Machine machine, Roster roster) {
@@ -54,6 +59,7 @@ public final class Rosters {
 
   /**
    * As in {@code 4:1*,2*>,0/3}: shard 4's group, * if complete, > for the successor, then formers.
+   * A + marks a witness, a - a former keeper of a wide log, and {@code (4 of 7)} the quorum.
    */
   public static String describe(Roster roster) {
     StringJoiner text = new StringJoiner(" ", "ROSTER " + roster.number() + " ", "");
@@ -72,16 +78,27 @@ public final class Rosters {
           new StringJoiner(
               ",",
               shard.id().number() + ":",
-              (shard.active() ? "" : "(waits)") + (shard.splitting() ? "(splitting)" : ""));
-      for (NodeId node : shard.holders()) {
+              (shard.witnesses().quorum() == 0
+                      ? ""
+                      : "(%d of %d)".formatted(shard.witnesses().quorum(), shard.keepers().size()))
+                  + (shard.active() ? "" : "(waits)")
+                  + (shard.splitting() ? "(splitting)" : ""));
+      for (NodeId node : shard.logHolders()) {
         nodes.add(
-            (shard.group().contains(node) ? "" : "/")
+            markOf(node, shard)
                 + node.number()
-                + (shard.complete().contains(node) ? "*" : "")
+                + (shard.isVeteran(node) ? "*" : "")
                 + (shard.successor().equals(Optional.of(node)) ? ">" : ""));
       }
       text.add(nodes.toString());
     }
     return text.toString();
+  }
+
+  private static String markOf(NodeId node, Shard shard) {
+    if (shard.keepers().contains(node)) {
+      return shard.group().contains(node) ? "" : "+";
+    }
+    return shard.formers().contains(node) ? "/" : "-";
   }
 }
