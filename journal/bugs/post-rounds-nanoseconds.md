@@ -12,7 +12,9 @@ Avro and Connect cut nanoseconds before any column is known, so they now mark th
 
 A refusal of nanoseconds in all columns [was tried](source-drops-offsets-and-digits-of-times.md) earlier, and undone: it broke programs that send Java's `Instant.now()`. Now only those break that have such a time in a key, and they could lose rows.
 
-A `COPY` into a table with no revision column still rounds, since two keys that become one are a duplicate there, as in PostgreSQL. So does `INSERT`, whose casts are PostgreSQL's.
+A `COPY` or an `INSERT` into a table with no revision column still rounds, since two keys that become one are a duplicate there, as in PostgreSQL.
+With a revision column, an `INSERT` of 1.002 still replaced the row of 1.001, as an independent tester (a model) showed. The binder now holds such a key to the same check, by its text: at once for a constant, and row by row for a query.
+A cast that the user wrote may round, and so may the reading of a parameter, which has the column's type before the statement is bound.
 
 **Test.** `OutsideValuesTest.noUpsertRoundsAKey`, `RecordValuesTest`, `AvroTest`, `CellsTest` and `TimePrecisionTest`.
 

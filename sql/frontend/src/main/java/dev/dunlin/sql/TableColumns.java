@@ -1,5 +1,10 @@
 package dev.dunlin.sql;
 
+import java.time.ZoneId;
+import dev.dunlin.expr.function.PlanFunctions;
+import dev.dunlin.expr.value.Zones;
+import dev.dunlin.expr.value.Conversions;
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -113,7 +118,40 @@ final class TableColumns {
     }
     return SessionZone.within(
         LocalEventTime.zoneFor(table, place, SessionZone.current()),
-        () -> Casts.assign(value, table.fields().get(place).type()));
+        () -> {
+          Type type = table.fields().get(place).type();
+Expr fitted = Casts.assign(value, type);
+          boolean replacesRows =
+              table.options().revision().isPresent() && table.primaryKey().contains(place);
+          return replacesRows ? exactKey(value, fitted, type) : fitted;
+        });
+  }
+
+  /**
+   * Two keys that were rounded to one would be two revisions of one row, where any other table has a
+   * duplicate key. So this fails if {@code fitted} is not the whole value.
+   */
+  private static Expr exactKey(Expr value, Expr fitted, Type type) {
+    boolean isWhole =
+        value.type().equals(type)
+            || Conversions.widensNumber(value.type(), type)
+            || (!type.hasTimePrecision() && Conversions.keepsCells(value.type(), type));
+    if (isWhole || value instanceof Expr.Parameter) {
+      return fitted;
+    }
+    Expr given = Casts.convert(value, Type.TEXT);
+    if (!(given instanceof Expr.Literal(Type _, String text)
+        && fitted instanceof Expr.Literal(Type _, Object cell)
+        && cell != null)) {
+      Expr precision = new Expr.Literal(Type.INTEGER, (long) type.precision());
+      return new Expr.Call(PlanFunctions.EXACT_KEY, List.of(given, fitted, precision), fitted.type());
+    }
+    ExactValues.checkWholeKey(type, text, cell);
+    ZoneId zone = SessionZone.current();
+    if (ExactValues.dropsOffset(type, text, cell, zone)) {
+      throw ExactValues.offsetDropped(type.kind() == Type.Kind.TIME ? "UTC" : Zones.name(zone));
+    }
+    return fitted;
   }
 
   static Expr assign(Expr value, Field column, ParserRuleContext node, Binding binding) {

@@ -12,7 +12,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.FedColumns;
 import dev.dunlin.plan.connect.Option;
-import dev.dunlin.rows.json.ExactValues;
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.rows.json.JsonRow;
 import dev.dunlin.rows.transaction.RowDefaults;
 import java.time.Instant;

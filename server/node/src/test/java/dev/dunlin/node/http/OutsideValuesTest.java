@@ -8,7 +8,9 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import org.junit.jupiter.api.AfterAll;
@@ -153,7 +155,61 @@ class OutsideValuesTest {
     assertThatThrownBy(() -> copy("keyed", "", other + ",4\n"))
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22023"));
+    node.sql("INSERT INTO keyed VALUES ('%s', 1) ON CONFLICT DO NOTHING".formatted(exact));
+    assertKeyIsRefused("INSERT INTO keyed VALUES ('%s', 5)".formatted(other));
     assertThat(node.sql("SELECT n FROM keyed")).isEqualTo("[[1]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          NUMERIC(5, 2) | 1.000                        | 1.002
+          NUMERIC(5, 2) | 1.1::float8                  | 1.102::float8
+          INT           | 1.0                          | 1.2
+          BIGINT        | 1e15::float8                 | 1.2::real
+          INT[]         | ARRAY[1.0]                   | ARRAY[1.2]
+          VARCHAR(2)    | 'ab'::text                   | 'ab '::text
+          DATE          | timestamp '2027-01-01 00:00' | timestamptz '2027-01-01 11:00Z'
+          TIMESTAMP(0)  | date '2027-01-01'            | timestamp '2027-01-01 00:00:00.2'
+          """)
+  void norDoesAnInsertThatMayReplaceARow(String type, String exact, String other) throws Exception {
+    node.sql("DROP TABLE IF EXISTS keyed, given");
+    node.sql("CREATE TABLE keyed (k %s PRIMARY KEY, n INT) WITH (revision = 'n')".formatted(type));
+    node.sql("CREATE TABLE given (n INT)");
+    node.sql("INSERT INTO given VALUES (2)");
+    String computed = "INSERT INTO keyed SELECT CASE WHEN n = 2 THEN %s END, n FROM given";
+    node.sql("INSERT INTO keyed VALUES (%s, 1)".formatted(exact));
+    node.sql(computed.formatted(exact));
+    assertKeyIsRefused("INSERT INTO keyed VALUES (%s, 3)".formatted(other));
+    assertKeyIsRefused(computed.formatted(other));
+    assertThat(node.sql("SELECT n FROM keyed")).isEqualTo("[[2]]");
+    node.sql("INSERT INTO keyed VALUES (CAST(%s AS %s), 3)".formatted(other, type));
+  }
+
+  @Test
+  void norDoesAnyRowOfABatchOfParameters() throws Exception {
+    node.sql("CREATE TABLE batched (k NUMERIC(5, 2) PRIMARY KEY, n INT) WITH (revision = 'n')");
+    try (Connection db = cluster.connect(0);
+        PreparedStatement insert = db.prepareStatement("INSERT INTO batched VALUES (?, ?)")) {
+      for (int n = 0; n <= 10; n++) {
+        insert.setBigDecimal(1, new BigDecimal(n < 10 ? "1.000" : "1.002"));
+        insert.setInt(2, n);
+        insert.addBatch();
+      }
+      assertThatThrownBy(insert::executeBatch).hasMessageContaining("rounded");
+    }
+  }
+
+  private static void assertKeyIsRefused(String statement) throws Exception {
+    try (Connection db = cluster.connect(0);
+        PreparedStatement insert = db.prepareStatement(statement)) {
+      assertThatThrownBy(insert::execute)
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22023"));
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.dunlin.rows.json;
 
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;

@@ -8,7 +8,7 @@ import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Types;
-import dev.dunlin.rows.json.ExactValues;
+import dev.dunlin.expr.value.ExactValues;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;

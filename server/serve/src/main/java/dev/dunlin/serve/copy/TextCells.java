@@ -12,7 +12,7 @@ import dev.dunlin.expr.value.PlainText;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.rows.json.ExactValues;
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.rows.wire.WireValues;
 import java.time.ZoneId;

@@ -30,7 +30,7 @@ import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
-import dev.dunlin.rows.json.ExactValues;
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Principal;

@@ -1,5 +1,8 @@
 package dev.dunlin.expr.function;
 
+import java.util.NoSuchElementException;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.expr.value.ExactValues;
 import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.INTERVAL;
 import static dev.dunlin.core.Type.NUMERIC;
@@ -73,6 +76,9 @@ public final class PlanFunctions {
   /** For an array of texts and a length: the start of each. */
   public static final String CUT_ELEMENTS = "cut_elements";
 
+  /** For a value's text, a key's cell and its column's precision: that cell, which fails if it was rounded. */
+  public static final String EXACT_KEY = "exact_key_cell";
+
   /** A float as a NUMERIC, with every digit of its binary value. */
   public static final String EXACT_VALUE = "exact_value";
 
@@ -92,6 +98,11 @@ public final class PlanFunctions {
   static void addTo(FunctionTable table) {
     OrderKeys.addTo(table);
     table.define(EXACT_VALUE, Type.DOUBLE).returns(NUMERIC, row -> Floats.exact(row.real(0)));
+    table
+        .define(EXACT_KEY, TEXT, UNKNOWN, Type.INTEGER)
+        .returns(
+            arguments -> arguments.get(1).type(),
+            row -> exactKey(row.type(1), (int) row.whole(2), row.text(0), row.cell(1)));
     table.define(EXACT_SQUARE, NUMERIC).returns(NUMERIC, row -> square(row.decimal(0)));
     table
         .define(SPREAD, NUMERIC, NUMERIC, NUMERIC)
@@ -221,5 +232,17 @@ public final class PlanFunctions {
 
   private static Kernel firstArgument(Expr.Call call) {
     return Kernels.compile(call.arguments().getFirst());
+  }
+
+  private static Object exactKey(Type ofValue, int precision, String text, Object cell) {
+    // No expression's type has the precision of a time.
+    Type type = new Type(ofValue.kind(), precision, ofValue.scale(), ofValue.elementType());
+    try {
+      ExactValues.checkWholeKey(type, text, cell);
+      return cell;
+    } catch (NumberFormatException | NoSuchElementException _) {
+      // A query may call it with a text that the cell was not made from.
+      throw SqlException.roundedKey(type);
+    }
   }
 }

@@ -1,16 +1,10 @@
-package dev.dunlin.rows.json;
+package dev.dunlin.expr.value;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.ArrayText;
 import dev.dunlin.expr.TextFormat;
-import dev.dunlin.expr.value.ArrayCells;
-import dev.dunlin.expr.value.DateTimeParser;
-import dev.dunlin.expr.value.Decimals;
-import dev.dunlin.expr.value.Texts;
-import dev.dunlin.expr.value.Timestamps;
-import dev.dunlin.expr.value.Zones;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Iterator;
@@ -24,7 +18,7 @@ import java.util.regex.Pattern;
 /**
  * SQL reads a quoted text into a NUMERIC by rounding it, and into a TIMESTAMP by dropping its
  * offset. The author of a statement knows the column's type, but a producer of JSON does not, so
- * its values are checked for both losses.
+ * its values are checked for both losses. So is any key that may replace a row.
  */
 public final class ExactValues {
   private static final Pattern SEVENTH_DECIMAL = Pattern.compile("\\.\\d{6}0*+[1-9]");
@@ -43,6 +37,9 @@ public final class ExactValues {
     boolean differs =
         switch (type.kind()) {
           case VARCHAR -> !text.equals(cell);
+          // Only the text of a computed number can have decimals here.
+          case SMALLINT, INTEGER, BIGINT -> (text.contains(".") || text.contains("e-"))
+ && new BigDecimal(text).compareTo(BigDecimal.valueOf((Long) cell)) != 0;
           case TIME -> DateTimeParser.beginsWithDate(text);
           default -> false;
         };
