@@ -23,7 +23,7 @@ One of them has no right answer: with no key, the correction of a row and its re
 | Foresee `ON UPDATE` actions too | Tried before, and worse: each rename took a refill |
 | Refuse every foreign key | Not needed. One that only forbids cannot lose a row, and most schemas have some |
 | Write with `session_replication_role = replica` | Not tried. It takes a superuser's grant, and would break the user's constraints silently |
-| Refuse triggers too | Rejected. One that stamps a column or notifies is common. A trigger that changes the relation's columns is one more writer, which the manual forbids |
+| Refuse triggers too | Rejected. One that stamps a column or notifies is common. One that changes the relation's columns [stalls the sink](bugs/trigger-changes-a-sinks-values.md) |
 | Refuse actions, rules and views | Chosen |
 
 Keys that only forbid have no code of their own. A refill deletes, updates and inserts in one statement, at whose end PostgreSQL checks foreign keys, so the order of rows does not matter. Any delivery that a constraint refuses is followed by a refill.

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -236,6 +237,55 @@ class SinksBeyondKafkaTest {
     assertThat(pair.there(all)).containsExactly("1|0", "2|0");
     pair.there("DROP TRIGGER skip ON @");
     awaitSameThere(all);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "PRIMARY KEY | TRIGGER t BEFORE INSERT ON @ | new.n = 9",
+        "PRIMARY KEY | TRIGGER t BEFORE UPDATE ON @ | new.n = NULL",
+        "''          | TRIGGER t BEFORE INSERT ON @ | new.id = 9",
+        "PRIMARY KEY | TRIGGER t AFTER INSERT ON @  | UPDATE @ SET n = 9 WHERE id = 1",
+        "PRIMARY KEY | CONSTRAINT TRIGGER t AFTER UPDATE ON @ INITIALLY DEFERRED | DELETE FROM @ WHERE id = 1"
+      })
+  void soDoesATriggerThatChangesItsValuesOrOtherRows(String key, String trigger, String body)
+      throws Exception {
+    pair.here("CREATE TABLE @ (id INT %s, n INT); INSERT INTO @ VALUES (1, 0), (2, 0)".formatted(key));
+    pair.sinkToTable("@", ", key = 'id'");
+    String all = "TABLE @ ORDER BY id";
+    awaitSameThere(all);
+    pair.there(
+        """
+        CREATE FUNCTION change() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN new; END';
+        CREATE %s FOR EACH ROW EXECUTE FUNCTION change()\
+        """
+            .formatted(body, trigger));
+    pair.here("BEGIN; UPDATE @ SET n = 1 WHERE id = 2; INSERT INTO @ VALUES (3, 0); COMMIT");
+    awaitStall("did not take the whole snapshot");
+    assertThat(pair.there(all)).containsExactly("1|0", "2|0");
+    pair.there("DROP TRIGGER t ON @");
+    awaitSameThere(all);
+  }
+
+  @Test
+  void aTriggerMayFillAColumnOfTheTablesOwnAndWriteElsewhere() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, doc JSONB, n NUMERIC, at TIMESTAMPTZ, spot TEXT); INSERT INTO @ VALUES (1)");
+    pair.there(
+        """
+        CREATE TABLE @ (id INT PRIMARY KEY, doc JSON, n NUMERIC(9, 2), at TIMESTAMPTZ, spot POINT, own INT); CREATE TABLE audit (id INT);
+        CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.own = 7; INSERT INTO audit VALUES (new.id); RETURN new; END';
+        CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION stamp()\
+        """);
+    pair.sinkToTable("@", "");
+    String all = "SELECT id, n::float8 FROM @ ORDER BY id";
+    awaitSameThere(all);
+    pair.here("INSERT INTO @ SELECT i, '{\"a\": \"?;\"}', 1.5, now(), '(1, 2)' FROM generate_series(2, 2000) i");
+    pair.here("UPDATE @ SET n = 2.5; DELETE FROM @ WHERE id = 2");
+    awaitSameThere(all);
+    assertThat(pair.there("SELECT DISTINCT own FROM @")).containsExactly("7");
+    assertThat(pair.here("SELECT count(last_error) FROM dunlin.sinks")).containsExactly("0");
   }
 
   @Test

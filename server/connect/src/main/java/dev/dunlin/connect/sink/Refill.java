@@ -41,7 +41,7 @@ final class Refill {
 
   static SQLException incomplete() {
     return new SQLException(
-        "The table did not take the whole snapshot. Look for a trigger or a policy that skips rows, or for another writer.");
+        "The table did not take the whole snapshot. Look for a trigger or a policy that skips or changes rows, or for another writer.");
   }
 
   /** An old and a new row are the same if they agree in the columns of {@code identity}. */
@@ -67,6 +67,14 @@ final class Refill {
             refusal);
       }
       write("false");
+    }
+  }
+
+  /** Throws unless the table has every row of the snapshot, with its values. */
+  void checkIsEqual() throws SQLException {
+    String rows = "SELECT ROW(%s)::text COLLATE \"C\" FROM ".formatted(columns);
+    if (database.hasRows("(%s EXCEPT ALL %s) lacking".formatted(rows + SNAPSHOT, rows + table))) {
+      throw incomplete();
     }
   }
 

@@ -17,6 +17,8 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param storage changes whenever the table may have lost its rows with no DELETE
  * @param seesDeletes whether a user's trigger fires at a delete
+ * @param hasTriggers whether it has any trigger of a user
+ * @param rowsWritten a count that rises with each row of it that this session writes
  * @param hazard why the table is refused, and the safe way
  */
 record TargetShape(
@@ -24,6 +26,8 @@ record TargetShape(
     String storage,
     Map<String, Column> columns,
     boolean seesDeletes,
+    boolean hasTriggers,
+    long rowsWritten,
     @Nullable String hazard) {
   /**
    * {@code parts} has the table, its partitions and its heirs. A crash empties an unlogged table in
@@ -40,6 +44,10 @@ record TargetShape(
             SELECT concat(extract(epoch FROM pg_postmaster_start_time()), extract(epoch FROM stats_reset)) FROM pg_stat_bgwriter) END)
           FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
         'seesDeletes', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE parts)) AND tgtype & 8 <> 0 AND NOT tgisinternal),
+        'hasTriggers', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE parts)) AND NOT tgisinternal),
+        'rowsWritten', (
+          SELECT sum(pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part) + pg_stat_get_xact_tuples_deleted(part))
+          FROM parts),
         'hazard', coalesce((
           SELECT min(format('%s is not an ordinary table. Give the sink a table, and put any view over that.', oid::regclass))
           FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts)) AND relkind NOT IN ('r', 'p')), (
@@ -76,7 +84,7 @@ record TargetShape(
   }
 
   /**
-   * It holds until the transaction ends. The lock is that of any write, for which a new rule or
+   * It holds until the transaction ends. The lock is that of any write, for which a new rule, trigger or
    * foreign key must wait.
    */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {

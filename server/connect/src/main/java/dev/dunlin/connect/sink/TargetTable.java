@@ -15,13 +15,11 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.rows.wire.PgType;
 import dev.dunlin.sql.syntax.Literals;
-import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
@@ -34,9 +32,16 @@ import org.jspecify.annotations.Nullable;
  * Turns a relation's changes into statements on a table in PostgreSQL. Values go as quoted text,
  * which takes the type of its column there. Unlike prepared statements, those of all three kinds
  * can then share one batch, in their order.
+ *
+ * <p>A user's trigger may change what is written, or write more. So in a table with triggers each
+ * written row is read back, and the table must count no other writes. Otherwise the delivery fails,
+ * and the next is a {@link Refill}, which compares all rows.
  */
 final class TargetTable {
   private static final int BATCH_CHARACTERS = 256 << 10;
+
+  /** In place of a step's count of rows: it is a query, which must find a row. */
+  private static final int READ_BACK = 0;
 
   private record Step(String sql, int rows) {}
 
@@ -51,7 +56,7 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<Step> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape(0, "", Map.of(), false, null);
+  private TargetShape shape = new TargetShape(0, "", Map.of(), false, false, 0, null);
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
@@ -59,6 +64,8 @@ final class TargetTable {
 
   /** The rows that this delivery has inserted, less those that it has deleted. */
   private long rowsGained;
+
+  private long rowsWritten;
 
   TargetTable(Connector sink, Relation relation, TargetDatabase database) throws SQLException {
     this.database = database;
@@ -88,6 +95,7 @@ final class TargetTable {
     shape = TargetShape.lock(quotedName, database);
     isSnapshot = false;
     rowsGained = 0;
+    rowsWritten = 0;
     roundings = fields.stream().map(field -> new RoundingCheck(field, shape.of(field))).toList();
     return TableBookmark.stream(
         layout + " " + Long.toHexString(Hashing.word(shape.storage())) + " " + shape.oid(),
@@ -109,7 +117,11 @@ final class TargetTable {
     if (isRefill) {
       refill = new Refill(database, quotedName, columns);
     } else if (hasRows) {
-      database.run("DELETE FROM " + quotedName);
+      rowsWritten =
+          Long.parseLong(
+              database
+                  .run("WITH gone AS (DELETE FROM %s RETURNING 1) SELECT count(*) FROM gone".formatted(quotedName))
+                  .orElseThrow());
     }
   }
 
@@ -134,14 +146,28 @@ final class TargetTable {
     flush();
     if (refill != null) {
       applyRefill(refill, last);
-      refill = null;
     }
+    if (shape.hasTriggers()) {
+      checkTriggersWrites();
+    }
+    refill = null;
     // The sink could never change rows that it cannot see, and each snapshot would add them again.
     if (isSnapshot
         && database
             .run("SELECT 1 FROM %s HAVING count(*) = ?".formatted(quotedName), rowsGained)
             .isEmpty()) {
       throw Refill.incomplete();
+    }
+  }
+
+  private void checkTriggersWrites() throws SQLException {
+    database.run("SET CONSTRAINTS ALL IMMEDIATE");
+    if (refill != null) {
+      refill.checkIsEqual();
+    } else if (TargetShape.read(quotedName, database).rowsWritten()
+        > shape.rowsWritten() + rowsWritten) {
+      throw new SQLException(
+          "A trigger has written to the table, so it is filled again. To set a column of the table's own, use a BEFORE trigger.");
     }
   }
 
@@ -225,6 +251,20 @@ final class TargetTable {
   private void update(Batch rows, int row) throws SQLException {
     String cells = list(all(), c -> columns.get(c) + " = " + literal(rows, row, c), ", ");
     add("UPDATE %s SET %s WHERE %s".formatted(destination(), cells, finding(rows, row)), 1);
+    readBack(rows, row, row + 1);
+  }
+
+  /** Texts are compared, since some types there have no equality. */
+  private void readBack(Batch rows, int from, int to) throws SQLException {
+    for (int at = from; at < to && shape.hasTriggers() && refill == null; at++) {
+      int row = at;
+      String sent =
+          list(all(), c -> literal(rows, row, c) + "::" + shape.of(fields.get(c)).type(), ", ");
+      add(
+          "SELECT FROM %s WHERE %s AND ROW(%s)::text COLLATE \"C\" = ROW(%s)::text"
+              .formatted(quotedName, finding(rows, row), String.join(", ", columns), sent),
+          READ_BACK);
+    }
   }
 
   private String destination() {
@@ -241,20 +281,20 @@ final class TargetTable {
     }
     try (Statement statement = database.connection().createStatement()) {
       statement.setEscapeProcessing(false);
+      statement.execute(batch.stream().map(Step::sql).collect(Collectors.joining(";")));
       for (Step step : batch) {
-        statement.addBatch(step.sql());
-      }
-      int[] counts = statement.executeBatch();
-      for (int at = 0; at < counts.length; at++) {
-        if (counts[at] != batch.get(at).rows()) {
+        if (step.rows() == READ_BACK) {
+          if (!statement.getResultSet().next()) {
+            throw new SQLException("A trigger has changed the values of a row that the sink wrote.");
+          }
+        } else if (statement.getUpdateCount() != step.rows()) {
           throw new SQLException(
               "A write has changed %d rows and not %d, so the table is filled again."
-                  .formatted(counts[at], batch.get(at).rows()));
+                  .formatted(statement.getUpdateCount(), step.rows()));
         }
+        rowsWritten += step.rows();
+        statement.getMoreResults();
       }
-    } catch (BatchUpdateException failure) {
-      // Its own message has the whole statement.
-      throw Objects.requireNonNullElse(failure.getNextException(), failure);
     }
     batch.clear();
     batchCharacters = 0;
@@ -270,6 +310,7 @@ final class TargetTable {
       values.add("(" + list(all(), c -> literal(rows, at, c), ", ") + ")");
       if (values.length() > BATCH_CHARACTERS || row == rows.size() - 1) {
         add(start + values, row + 1 - first);
+        readBack(rows, first, row + 1);
         values = new StringJoiner(", ");
         first = row + 1;
       }
