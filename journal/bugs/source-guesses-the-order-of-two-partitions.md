@@ -39,7 +39,20 @@ The row of a tie is still chosen by the timestamps. To let the last record read 
 
 **Cost.** A producer that spreads a key's records over partitions stalls its source as soon as two come close together. So can one that learns of added partitions later than another.
 
-## What is left
+## Nor does an added partition
 
-The barrier assumes that keys move only to the added partitions. A key that goes back before the barrier opens, with a timestamp earlier than its record in the added one, looks exactly like a key that moved once.
-A bad record makes no entry. It is only listed if its key's earlier record is still unread in another partition.
+An independent tester (a model) reproduced two losses that this left.
+
+**A key that goes back.** One producer moves a key to an added partition, and another, with old metadata and a slow clock, corrects it in the old one. The source kept the older value, and ran on.
+That topic is the same, byte for byte, as one in which the key moved once, so a source must either stall at both or lose one. It now stalls: the barrier still orders the reading, but counts as proof only for Debezium, which has one producer.
+To trust only the records that a look had seen in order was weighed. It narrows the loss to the time between two looks, or to an outage, and does not close it.
+
+**Cost.** A doubling under load can stall a table with no revisions. Pausing the producers avoids that, and `accept_partitions` gives the former behaviour to those who trust their clocks.
+
+**A bad record that is read first.** Its key had no row yet, so it was only listed, and the key's earlier record then came from another partition and stayed.
+Such a record now leaves a *mark* in `KeyOrder`, which is ordered like a delete but never applied, so the other record is a tie. A real delete would have needed no new code in the shards, but could take a row that another writer had just stored.
+To stall at every bad record of a topic with several partitions would have stopped ordinary topics at each bad new row. That is done only if the key cannot be read.
+
+**Cost.** One more write for a batch with such records. A mark has no revision, so a good record of its key that comes to another partition within seconds stalls even a table with revisions.
+
+**Test.** `GrowthTest.soDoesOneThatGoesBackFromAnAddedPartition`, `aBadRecordStallsItOnceItsKeysEarlierRecordIsRead` and `oneWithNoKeyStallsItAtOnceThoughTheTableIsEmpty`.

@@ -200,6 +200,12 @@ public sealed interface Mutation {
     /** So many of the lowest bits of a row's partition are Kafka's number for it. */
     public static final int PARTITION_BITS = 20;
 
+    /**
+     * In place of a stamp's version, this makes a delete the <em>mark</em> of a bad record whose key
+     * had no row. It is ordered as a delete is, but deletes nothing.
+     */
+    public static final long BAD_RECORD = Long.MIN_VALUE;
+
     /** The row may replace any value in this column. */
     public static final char FREE = '+';
 

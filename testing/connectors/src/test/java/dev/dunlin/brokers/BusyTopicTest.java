@@ -35,6 +35,7 @@ class BusyTopicTest {
 
   @TempDir Path folder;
   private final List<String> tables = new ArrayList<>();
+  private final List<String> withNoRevision = new ArrayList<>();
   private int partitions = 2;
   private volatile int usablePartitions = partitions;
   private volatile boolean isStopped;
@@ -84,6 +85,10 @@ class BusyTopicTest {
         rig.admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(partitions))).all().get();
         rig.awaitPartitions(TOPIC, partitions);
         usablePartitions = partitions;
+        // Keys now move under load, which only revisions or the one producer's clock can order.
+        for (String unrevised : withNoRevision) {
+          rig.sql("ALTER SOURCE %s SET (accept_partitions = '%d')".formatted(unrevised, partitions));
+        }
       }
       case MIGRATE -> rig.sql("ALTER TABLE %s ADD added_%d INT".formatted(table, number));
       case KILL -> {
@@ -105,6 +110,9 @@ class BusyTopicTest {
         "CREATE SOURCE %1$s INTO %1$s WITH (%2$s, format = 'upsert')"
             .formatted(name, rig.options(TOPIC)));
     tables.add(name);
+    if (!hasGrown) {
+      withNoRevision.add(name);
+    }
   }
 
   /** Gives the rows that its records come to. */

@@ -185,6 +185,8 @@ class CorrectionsTest {
     // Under json the record's key, 7, need not be the row's.
     String[] values = {
       "{'id':12,'amount':-5}",
+      "{'id':12,'amount':0.5}",
+      "{'amount':NaN,'shop':{'id':7},'ID':12,'card':{'id':8}}",
       "12,6",
       "{'amount':6,'id':1",
       "{'id':2}{'id':12}",

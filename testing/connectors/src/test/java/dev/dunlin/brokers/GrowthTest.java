@@ -11,6 +11,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A topic that gains partitions may have a key's records in several, in no known order. */
 @ExtendWith(SharedRig.class)
@@ -169,6 +171,7 @@ class GrowthTest {
       fill(rig, "redoubled", count, 100);
     }
     rig.sql(skip);
+    rig.sql("ALTER SOURCE redoubled SET (accept_partitions = '4')");
     rig.awaitRead("redoubled");
     assertThat(rig.sql("SELECT n, count(*) FROM redoubled GROUP BY n ORDER BY n"))
         .containsExactly("1|59900", "4|100");
@@ -193,7 +196,76 @@ class GrowthTest {
   }
 
   @Test
-  void soDoesAnOldRecordThatIsReadLastWhichLosesOnceThatIsAccepted(Rig rig) throws Exception {
+  void soDoesOneThatGoesBackFromAnAddedPartition(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "went_back", 1, PLAIN, UPSERT);
+    grow(rig, "went_back", 2);
+    rig.awaitRows(
+        "SELECT state FROM dunlin.sources WHERE name = 'went_back'", "running", "running");
+    long now = System.currentTimeMillis();
+    try (KafkaProducer<String, String> both = rig.producer(Map.of("transactional.id", "back"))) {
+      both.initTransactions();
+      both.beginTransaction();
+      both.send(new ProducerRecord<>("went_back", 1, now, "1", "{\"n\":1}")).get();
+      both.send(new ProducerRecord<>("went_back", 0, now - 600_000, "1", "{\"n\":2}")).get();
+      both.commitTransaction();
+    }
+    acceptTie(feed);
+  }
+
+  @Test
+  void keysMoveWithNoStallIfTheProducersPauseWhilePartitionsAreAdded(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "paused", 2, PLAIN, UPSERT);
+    fill(rig, "paused", 1, 100);
+    assertThat(feed.rows()).hasSize(100);
+    grow(rig, "paused", 4);
+    String states = "SELECT state, count(*) FROM dunlin.sources WHERE name = 'paused' GROUP BY 1";
+    rig.awaitRows(states, "running|4");
+    fill(rig, "paused", 2, 100);
+    rig.awaitRows("SELECT DISTINCT n FROM paused", "2");
+    // A reader asks for ties once a second, and takes the answer at its next look.
+    Thread.sleep(4000);
+    assertThat(rig.sql(states)).containsExactly("running|4");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "unread_text | ''                    | {\"n\":\"bad\"}",
+        "unread_rule | WITH (revision = 'n') | {\"n\":100}"
+      })
+  void aBadRecordStallsItOnceItsKeysEarlierRecordIsRead(
+      String name, String with, String bad, Rig rig) throws Exception {
+    Feed feed =
+        Feed.create(rig, name, 2, "(id INT PRIMARY KEY, n INT CHECK (n < 9)) " + with, UPSERT);
+    try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", name))) {
+      rig.send(name, 1, "2", "{'n':1}");
+      rig.awaitRead(name);
+      slow.initTransactions();
+      slow.beginTransaction();
+      slow.send(new ProducerRecord<>(name, 1, "1", "{\"n\":1}")).get();
+      rig.send(name, 0, "1", bad);
+      // In one partition, a good record may follow a bad one of its key.
+      rig.send(name, 0, "3", bad);
+      rig.send(name, 0, "3", "{'n':3}");
+      rig.awaitRows("SELECT n FROM %s WHERE id = 3".formatted(name), "3");
+      slow.commitTransaction();
+    }
+    rig.awaitRows(
+        "SELECT DISTINCT state FROM dunlin.sources WHERE name = '%s' AND last_error LIKE '%%key (1)%%'"
+            .formatted(feed.name()),
+        "stalled");
+  }
+
+  @Test
+  void oneWithNoKeyStallsItAtOnceThoughTheTableIsEmpty(Rig rig) throws Exception {
+    Feed feed = Feed.create(rig, "unread_key", 2, PLAIN, "");
+    rig.send("unread_key", 0, null, "{'n':2,'i");
+    var _ = feed.awaitStallAt(0, "old row");
+  }
+
+  @Test
+  void anOldRecordThatIsReadLastStallsItAndLosesOnceThatIsAccepted(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "lagging", 2, PLAIN, UPSERT);
     long earlier = System.currentTimeMillis() - 1;
     try (KafkaProducer<String, String> slow = rig.producer(Map.of("transactional.id", "lags"))) {

@@ -242,7 +242,7 @@ class SourceTest {
   }
 
   @Test
-  void aKeyThatMovesToANewPartitionKeepsItsOrder(Rig rig) throws Exception {
+  void aKeyThatMovesToANewPartitionWhileUnreadKeepsItsOrderOnceThatIsAccepted(Rig rig) throws Exception {
     rig.createTopic("grown", 1);
     rig.sql("CREATE TABLE grown (id INT PRIMARY KEY, n INT)");
     rig.createSource("grown", "");
@@ -258,6 +258,10 @@ class SourceTest {
           "0|1");
       slow.commitTransaction();
     }
+    rig.awaitRows(
+        "SELECT DISTINCT state FROM dunlin.sources WHERE name = 'grown' AND last_error LIKE '%two partitions%'",
+        "stalled");
+    rig.sql("ALTER SOURCE grown SET (accept_partitions = '2')");
     rig.awaitRead("grown");
     assertThat(rig.sql("SELECT * FROM grown")).containsExactly("1|2");
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.machine.shard;
 
+import java.util.function.IntPredicate;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -73,7 +74,7 @@ final class KeyOrder {
         .withTime(keyWidth + SAVED_VERSION);
   }
 
-  /** Takes a stamped piece, and gives the shard's own rows but for the outdated ones. */
+  /** Takes a stamped piece, and gives the shard's own rows but for outdated ones and marks. */
   Mutation.Sourced sift(
       Mutation.Sourced whole, LongPredicate holds, long epoch, long version, Level level) {
     long settled = whole.settledVersion().orElseThrow();
@@ -99,6 +100,7 @@ final class KeyOrder {
     long[][] fields = new long[FIELD_COUNT][];
     Arrays.setAll(fields, field -> values(all, field));
     long[] appendedAfter = piece.appendedAfterVersions();
+    IntPredicate isMark = row -> appendedAfter[row] == Mutation.Sourced.BAD_RECORD;
     for (int row = 0; row < rows.size(); row++) {
       int entry = storedCount + row;
       int last = newest[first[entry]];
@@ -109,7 +111,7 @@ final class KeyOrder {
       RecordPair.Verdict verdict =
           new RecordPair(entryAt(fields, last), entryAt(fields, entry), appendedAfter[row], piece)
               .judge(level);
-      outdated.set(row, verdict.leavesOut());
+      outdated.set(row, verdict.leavesOut() && !isMark.test(row));
       if (verdict.keepsLast()) {
         if (verdict.doubt() == Doubt.NONE) {
           continue;
@@ -133,7 +135,7 @@ final class KeyOrder {
       columns.set(keyWidth + DIGEST, new LongColumn(piece.places()));
       losers.add(epoch, Batch.inserts(columns, rows.size()).where(outdated::get));
     }
-    return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row)));
+    return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row) && !isMark.test(row)));
   }
 
   /**

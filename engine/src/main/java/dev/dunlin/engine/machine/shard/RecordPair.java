@@ -78,7 +78,7 @@ record RecordPair(Entry last, Entry next, long stamp, Mutation.Sourced piece) {
   private boolean revisionsDecide() {
     if (piece.winsTies()) {
       // The user has made the timestamps the revisions.
-      return byTime() != 0;
+      return byTime() < 0 || (byTime() > 0 && !isBadRecord());
     }
     boolean differ = next.revision != last.revision;
     return hasRevisions() && (isFromDatabase() ? differ && !hasDelete() : differ || hasDelete());
@@ -109,7 +109,12 @@ record RecordPair(Entry last, Entry next, long stamp, Mutation.Sourced piece) {
   }
 
   private boolean seemsLater() {
-    return (Math.abs(stamp) & ~UNWATCHED) >= last.savedVersion;
+    return !isBadRecord() && (Math.abs(stamp) & ~UNWATCHED) >= last.savedVersion;
+  }
+
+  /** The next record then changes nothing, so the last one's row would stay even if it is older. */
+  private boolean isBadRecord() {
+    return stamp == Mutation.Sourced.BAD_RECORD;
   }
 
   private boolean mayHaveBeenHidden() {

@@ -13,8 +13,11 @@ import java.util.stream.Stream;
 
 /**
  * Holds back a partition that was added to the topic. Keys move to it from the older ones, so their
- * earlier records there must be saved first: all that those had when its first record was seen. Its
- * records then count as later than those. A key that goes back, or moves later, has no such proof.
+ * earlier records there must be saved first: all that those had when its first record was seen.
+ *
+ * <p>That proves the order only for Debezium, which is a topic's one producer. Of several, one may
+ * still write a key to its old partition after another has moved it, and the topic does not show
+ * that. So their records need the same proof as those of any two partitions.
  */
 final class NewPartitions {
   private final Shift shift;
@@ -70,8 +73,10 @@ final class NewPartitions {
     for (int part : List.copyOf(held.keySet())) {
       if (requireNonNull(held.get(part)).filter(shift::hasSaved).isPresent()) {
         held.remove(part);
-        // A read's version holds all that is saved, which this node's last one may not.
-        ends.arrivalsOf(part).placeAfter(shift.answer(Progress.ALL).version());
+        if (shift.connector.isDebezium()) {
+          // A read's version holds all that is saved, which this node's last one may not.
+          ends.arrivalsOf(part).placeAfter(shift.answer(Progress.ALL).version());
+        }
       }
     }
   }

@@ -110,7 +110,7 @@ final class PartitionOrder {
             SqlState.VERSION_TOO_OLD,
             "keys have moved between the topic's partitions, and nothing tells which of two records is the newer")
         .withDetail(
-            "The key (%s) has different records in two partitions. One has the timestamp %s, and is in partition %s. Send each key to one partition, and this one's right value again, or use a table with a revision column. To go on, though such rows may be outdated, use %s"
+            "The key (%s) has different records in two partitions, or a bad one. One has the timestamp %s, and is in partition %s. Send each key to one partition, and pause the producers while you add partitions, or use a table with a revision column. To go on by the timestamps, which is right only if the producers' clocks agree, use %s"
                 .formatted(
                     keyText,
                     cells.get(key.size() + 1),

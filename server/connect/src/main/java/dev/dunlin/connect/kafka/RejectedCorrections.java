@@ -1,5 +1,6 @@
 package dev.dunlin.connect.kafka;
 
+import java.util.function.BiConsumer;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -75,11 +76,15 @@ final class RejectedCorrections {
   /**
    * The first of a wave's events that may be such a record. All before the wave must be saved. The
    * answer is sure only if it is 0: a later event is judged by a guess at what the earlier ones do.
+   *
+   * @param onNoRow is told of each bad record that passes since its key has no row. Another partition
+   *     may yet bring one
    */
   OptionalInt findFirst(
       List<SourceBatch.Event> wave,
       Map<ConsumerRecord<byte[], byte[]>, SqlException> rejects,
-      long clockMicros) {
+      long clockMicros,
+      BiConsumer<ConsumerRecord<byte[], byte[]>, List<@Nullable Object>> onNoRow) {
     if (!lackingRules.isEmpty() && !rejects.isEmpty()) {
       return IntStream.range(0, wave.size())
           .filter(at -> isSuspect(wave.get(at), rejects.get(wave.get(at).record())))
@@ -105,11 +110,15 @@ final class RejectedCorrections {
       SqlException why = rejects.get(event.record());
       if (why == null || event.effect().reject() != null) {
         apply(event.effect(), revisions);
-      } else if (isSuspect(event, why)
-          && !excused.contains(event.record())
-          && leavesOldRow(event, why, revisions, at == 0)
-          && !wasPassed.test(event.record())) {
-        return OptionalInt.of(at);
+      } else if (!excused.contains(event.record())) {
+        if (leavesOldRow(event, why, revisions, at == 0) && !wasPassed.test(event.record())) {
+          return OptionalInt.of(at);
+        }
+        targets(event)
+            .map(this::keyOf)
+            .filter(key -> !key.contains(null) && !revisions.containsKey(key))
+            .distinct()
+            .forEach(key -> onNoRow.accept(event.record(), key));
       }
     }
     return OptionalInt.empty();
@@ -182,9 +191,9 @@ final class RejectedCorrections {
         return true;
       }
     }
-    // A record whose key cannot be read may be for any row.
+    // A record whose key cannot be read may be for any row, even one that is unread in another partition.
     if (targets(event).anyMatch(row -> keyOf(row).contains(null))) {
-      return !isFirst || lookup.hasRowWith(Map.of());
+      return !isFirst || source.partitions() > 1 || lookup.hasRowWith(Map.of());
     }
     return targets(event)
         .anyMatch(row -> {

@@ -113,9 +113,28 @@ final class SourceRows {
       long weight,
       ConsumerRecord<byte[], byte[]> record,
       @Nullable String guard) {
-    if (cells == null) {
-      return;
+    if (cells != null) {
+      add(cells, weight, record, guard, false);
     }
+  }
+
+  /** Adds the {@linkplain Mutation.Sourced#BAD_RECORD mark} of a bad record, if rows have stamps. */
+  void mark(ConsumerRecord<byte[], byte[]> record, List<@Nullable Object> key) {
+    if (stamps.isPresent()) {
+      @Nullable Object[] cells = new Object[table.fields().size()];
+      for (int c = 0; c < key.size(); c++) {
+        cells[table.primaryKey().get(c)] = key.get(c);
+      }
+      add(cells, -1, record, null, true);
+    }
+  }
+
+  private void add(
+      @Nullable Object[] cells,
+      long weight,
+      ConsumerRecord<byte[], byte[]> record,
+      @Nullable String guard,
+      boolean isMark) {
     for (int c = 0; c < cells.length; c++) {
       rows.column(c).add(cells[c]);
     }
@@ -128,7 +147,7 @@ final class SourceRows {
       rows.column(next++).addLong(record.timestamp());
       rows.column(next++)
           .addLong(
-              stamps
+              isMark ? Mutation.Sourced.BAD_RECORD : stamps
                   .get()
                   .arrivalsOf(record.partition())
                   .appendedAfterVersion(record.offset(), record.timestamp()));

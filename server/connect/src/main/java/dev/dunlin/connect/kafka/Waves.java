@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * transactions needs no row ahead, unless it lacks the move's create or that is bad.
  */
 final class Waves {
-  /** {@code ahead} is to be saved first, without passing its places. It has no guards. */
+  /** {@code ahead} is to be saved first, without passing its places: moves' new rows, and the marks of bad records. It has no guards. */
   record Wave(Batch ahead, Batch rows, boolean isGuarded, Batch rejects) {}
 
   /** A move's new row. {@code create} is the wave's record that stores it, if it has one. */
@@ -148,7 +148,8 @@ final class Waves {
       if (isJoint) {
         rows.keepWhole();
       }
-      Wave wave = make(rows);
+      SourceRows ahead = new SourceRows(source, table, stamps, (_, _) -> {});
+      SourceRows.Sorted sorted = make(rows, ahead);
       int whole = batch.transactionStart(next);
       if (whole < next) {
         if (whole == firstOfWave) {
@@ -160,9 +161,10 @@ final class Waves {
       }
       OptionalInt correction =
           corrections.findFirst(
-              events.subList(firstOfWave, next), rows.reasons(), batch.clockMicros());
+              events.subList(firstOfWave, next), rows.reasons(), batch.clockMicros(), ahead::mark);
       if (correction.isEmpty()) {
-        return wave;
+        // A bad row that would go ahead is rejected with its own record.
+        return new Wave(ahead.sort().rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
       }
       next = firstOfWave;
       int bad = firstOfWave + correction.getAsInt();
@@ -174,7 +176,7 @@ final class Waves {
     }
   }
 
-  private Wave make(SourceRows rows) {
+  private SourceRows.Sorted make(SourceRows rows, SourceRows ahead) {
     List<Copy> copies = new ArrayList<>();
     if (needsStoredRows) {
       FormerDefaults defaults = new FormerDefaults(source, table, olderDefaults);
@@ -188,14 +190,12 @@ final class Waves {
       rows.keepWhole();
     }
     SourceRows.Sorted sorted = rows.sort();
-    SourceRows ahead = new SourceRows(source, table, stamps, (_, _) -> {});
     for (Copy copy : copies) {
       if (!isWhole || copy.create().map(rows.reasons()::containsKey).orElse(true)) {
         ahead.add(copy.row(), 1, copy.record(), null);
       }
     }
-    // A bad row that would go ahead is rejected with its own record.
-    return new Wave(ahead.sort().rows(), sorted.rows(), sorted.isGuarded(), sorted.rejects());
+    return sorted;
   }
 
   /** Where the wave ends at the latest. It has room for one transaction at least. */
