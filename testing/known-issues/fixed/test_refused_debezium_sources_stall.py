@@ -1,5 +1,6 @@
 """A set-up that CREATE SOURCE now refuses stalls at the upgrade, and keeps its position and its rows."""
 
+import pytest
 from rig import until
 from scenes.feed import status
 from scenes.shop import COLUMNS, Shop, before_an_upgrade
@@ -13,6 +14,7 @@ def await_stall(cluster, source, offset, cause):
     assert until(has_stalled, 60), status(cluster, source)
 
 
+@pytest.mark.quick
 def test(cluster, kafka):
     shop = Shop(kafka)
     kafka.create("untold")
