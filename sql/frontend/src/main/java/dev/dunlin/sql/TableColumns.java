@@ -1,10 +1,5 @@
 package dev.dunlin.sql;
 
-import java.time.ZoneId;
-import dev.dunlin.expr.function.PlanFunctions;
-import dev.dunlin.expr.value.Zones;
-import dev.dunlin.expr.value.Conversions;
-import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -12,6 +7,10 @@ import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.SessionZone;
+import dev.dunlin.expr.function.PlanFunctions;
+import dev.dunlin.expr.value.Conversions;
+import dev.dunlin.expr.value.ExactValues;
+import dev.dunlin.expr.value.Zones;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.LocalEventTime;
 import dev.dunlin.plan.Relation;
@@ -28,6 +27,7 @@ import dev.dunlin.sql.query.ExpressionBinder;
 import dev.dunlin.sql.query.Parameters;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Names;
+import java.time.ZoneId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -120,7 +120,7 @@ final class TableColumns {
         LocalEventTime.zoneFor(table, place, SessionZone.current()),
         () -> {
           Type type = table.fields().get(place).type();
-Expr fitted = Casts.assign(value, type);
+          Expr fitted = Casts.assign(value, type);
           boolean replacesRows =
               table.options().revision().isPresent() && table.primaryKey().contains(place);
           return replacesRows ? exactKey(value, fitted, type) : fitted;
@@ -128,8 +128,8 @@ Expr fitted = Casts.assign(value, type);
   }
 
   /**
-   * Two keys that were rounded to one would be two revisions of one row, where any other table has a
-   * duplicate key. So this fails if {@code fitted} is not the whole value.
+   * Two keys that were rounded to one would be two revisions of one row, where any other table has
+   * a duplicate key. So this fails if {@code fitted} is not the whole value.
    */
   private static Expr exactKey(Expr value, Expr fitted, Type type) {
     boolean isWhole =
@@ -144,7 +144,8 @@ Expr fitted = Casts.assign(value, type);
         && fitted instanceof Expr.Literal(Type _, Object cell)
         && cell != null)) {
       Expr precision = new Expr.Literal(Type.INTEGER, (long) type.precision());
-      return new Expr.Call(PlanFunctions.EXACT_KEY, List.of(given, fitted, precision), fitted.type());
+      return new Expr.Call(
+          PlanFunctions.EXACT_KEY, List.of(given, fitted, precision), fitted.type());
     }
     ExactValues.checkWholeKey(type, text, cell);
     ZoneId zone = SessionZone.current();

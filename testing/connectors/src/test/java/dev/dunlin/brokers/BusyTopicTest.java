@@ -87,7 +87,8 @@ class BusyTopicTest {
         usablePartitions = partitions;
         // Keys now move under load, which only revisions or the one producer's clock can order.
         for (String unrevised : withNoRevision) {
-          rig.sql("ALTER SOURCE %s SET (accept_partitions = '%d')".formatted(unrevised, partitions));
+          rig.sql(
+              "ALTER SOURCE %s SET (accept_partitions = '%d')".formatted(unrevised, partitions));
         }
       }
       case MIGRATE -> rig.sql("ALTER TABLE %s ADD added_%d INT".formatted(table, number));

@@ -251,7 +251,8 @@ class SinksBeyondKafkaTest {
       })
   void soDoesATriggerThatChangesItsValuesOrOtherRows(String key, String trigger, String body)
       throws Exception {
-    pair.here("CREATE TABLE @ (id INT %s, n INT); INSERT INTO @ VALUES (1, 0), (2, 0)".formatted(key));
+    pair.here(
+        "CREATE TABLE @ (id INT %s, n INT); INSERT INTO @ VALUES (1, 0), (2, 0)".formatted(key));
     pair.sinkToTable("@", ", key = 'id'");
     String all = "TABLE @ ORDER BY id";
     awaitSameThere(all);
@@ -281,7 +282,8 @@ class SinksBeyondKafkaTest {
     pair.sinkToTable("@", "");
     String all = "SELECT id, n::float8 FROM @ ORDER BY id";
     awaitSameThere(all);
-    pair.here("INSERT INTO @ SELECT i, '{\"a\": \"?;\"}', 1.5, now(), '(1, 2)' FROM generate_series(2, 2000) i");
+    pair.here(
+        "INSERT INTO @ SELECT i, '{\"a\": \"?;\"}', 1.5, now(), '(1, 2)' FROM generate_series(2, 2000) i");
     pair.here("UPDATE @ SET n = 2.5; DELETE FROM @ WHERE id = 2");
     awaitSameThere(all);
     assertThat(pair.there("SELECT DISTINCT own FROM @")).containsExactly("7");

@@ -242,7 +242,8 @@ class SourceTest {
   }
 
   @Test
-  void aKeyThatMovesToANewPartitionWhileUnreadKeepsItsOrderOnceThatIsAccepted(Rig rig) throws Exception {
+  void aKeyThatMovesToANewPartitionWhileUnreadKeepsItsOrderOnceThatIsAccepted(Rig rig)
+      throws Exception {
     rig.createTopic("grown", 1);
     rig.sql("CREATE TABLE grown (id INT PRIMARY KEY, n INT)");
     rig.createSource("grown", "");

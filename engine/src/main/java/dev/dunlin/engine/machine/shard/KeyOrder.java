@@ -1,6 +1,5 @@
 package dev.dunlin.engine.machine.shard;
 
-import java.util.function.IntPredicate;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
@@ -24,6 +23,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -135,7 +135,8 @@ final class KeyOrder {
       columns.set(keyWidth + DIGEST, new LongColumn(piece.places()));
       losers.add(epoch, Batch.inserts(columns, rows.size()).where(outdated::get));
     }
-    return (Mutation.Sourced) piece.withRows(rows.where(row -> !outdated.get(row) && !isMark.test(row)));
+    return (Mutation.Sourced)
+        piece.withRows(rows.where(row -> !outdated.get(row) && !isMark.test(row)));
   }
 
   /**

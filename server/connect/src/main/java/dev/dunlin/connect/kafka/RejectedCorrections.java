@@ -1,6 +1,5 @@
 package dev.dunlin.connect.kafka;
 
-import java.util.function.BiConsumer;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TableOptions;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,8 +77,8 @@ final class RejectedCorrections {
    * The first of a wave's events that may be such a record. All before the wave must be saved. The
    * answer is sure only if it is 0: a later event is judged by a guess at what the earlier ones do.
    *
-   * @param onNoRow is told of each bad record that passes since its key has no row. Another partition
-   *     may yet bring one
+   * @param onNoRow is told of each bad record that passes since its key has no row. Another
+   *     partition may yet bring one
    */
   OptionalInt findFirst(
       List<SourceBatch.Event> wave,
@@ -191,7 +191,8 @@ final class RejectedCorrections {
         return true;
       }
     }
-    // A record whose key cannot be read may be for any row, even one that is unread in another partition.
+    // A record whose key cannot be read may be for any row, even one that is unread in another
+    // partition.
     if (targets(event).anyMatch(row -> keyOf(row).contains(null))) {
       return !isFirst || source.partitions() > 1 || lookup.hasRowWith(Map.of());
     }

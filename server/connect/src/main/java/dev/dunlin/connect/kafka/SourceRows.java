@@ -118,7 +118,9 @@ final class SourceRows {
     }
   }
 
-  /** Adds the {@linkplain Mutation.Sourced#BAD_RECORD mark} of a bad record, if rows have stamps. */
+  /**
+   * Adds the {@linkplain Mutation.Sourced#BAD_RECORD mark} of a bad record, if rows have stamps.
+   */
   void mark(ConsumerRecord<byte[], byte[]> record, List<@Nullable Object> key) {
     if (stamps.isPresent()) {
       @Nullable Object[] cells = new Object[table.fields().size()];
@@ -147,10 +149,12 @@ final class SourceRows {
       rows.column(next++).addLong(record.timestamp());
       rows.column(next++)
           .addLong(
-              isMark ? Mutation.Sourced.BAD_RECORD : stamps
-                  .get()
-                  .arrivalsOf(record.partition())
-                  .appendedAfterVersion(record.offset(), record.timestamp()));
+              isMark
+                  ? Mutation.Sourced.BAD_RECORD
+                  : stamps
+                      .get()
+                      .arrivalsOf(record.partition())
+                      .appendedAfterVersion(record.offset(), record.timestamp()));
     }
     rows.column(next).add(guard);
     isGuarded |= guard != null;

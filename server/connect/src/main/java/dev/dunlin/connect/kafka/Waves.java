@@ -36,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * transactions needs no row ahead, unless it lacks the move's create or that is bad.
  */
 final class Waves {
-  /** {@code ahead} is to be saved first, without passing its places: moves' new rows, and the marks of bad records. It has no guards. */
+  /**
+   * {@code ahead} is to be saved first, without passing its places: moves' new rows, and the marks
+   * of bad records. It has no guards.
+   */
   record Wave(Batch ahead, Batch rows, boolean isGuarded, Batch rejects) {}
 
   /** A move's new row. {@code create} is the wave's record that stores it, if it has one. */

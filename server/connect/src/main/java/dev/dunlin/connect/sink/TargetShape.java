@@ -84,8 +84,8 @@ record TargetShape(
   }
 
   /**
-   * It holds until the transaction ends. The lock is that of any write, for which a new rule, trigger or
-   * foreign key must wait.
+   * It holds until the transaction ends. The lock is that of any write, for which a new rule,
+   * trigger or foreign key must wait.
    */
   static TargetShape lock(String quotedName, TargetDatabase database) throws SQLException {
     database.run("LOCK TABLE %s IN ROW EXCLUSIVE MODE".formatted(quotedName));

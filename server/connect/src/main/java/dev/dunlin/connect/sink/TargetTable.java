@@ -120,7 +120,9 @@ final class TargetTable {
       rowsWritten =
           Long.parseLong(
               database
-                  .run("WITH gone AS (DELETE FROM %s RETURNING 1) SELECT count(*) FROM gone".formatted(quotedName))
+                  .run(
+                      "WITH gone AS (DELETE FROM %s RETURNING 1) SELECT count(*) FROM gone"
+                          .formatted(quotedName))
                   .orElseThrow());
     }
   }
@@ -285,7 +287,8 @@ final class TargetTable {
       for (Step step : batch) {
         if (step.rows() == READ_BACK) {
           if (!statement.getResultSet().next()) {
-            throw new SQLException("A trigger has changed the values of a row that the sink wrote.");
+            throw new SQLException(
+                "A trigger has changed the values of a row that the sink wrote.");
           }
         } else if (statement.getUpdateCount() != step.rows()) {
           throw new SQLException(

@@ -1,11 +1,11 @@
 package dev.dunlin.rows.json;
 
-import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.expr.value.PlainText;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;

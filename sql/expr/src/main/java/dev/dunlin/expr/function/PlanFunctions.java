@@ -1,8 +1,5 @@
 package dev.dunlin.expr.function;
 
-import java.util.NoSuchElementException;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.expr.value.ExactValues;
 import static dev.dunlin.core.Type.BIGINT;
 import static dev.dunlin.core.Type.INTERVAL;
 import static dev.dunlin.core.Type.NUMERIC;
@@ -11,6 +8,7 @@ import static dev.dunlin.core.Type.TIMESTAMP;
 import static dev.dunlin.core.Type.TIMESTAMPTZ;
 import static dev.dunlin.core.Type.UNKNOWN;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.kernel.Boxed;
@@ -20,6 +18,7 @@ import dev.dunlin.expr.kernel.TimeSteps;
 import dev.dunlin.expr.kernel.Windows;
 import dev.dunlin.expr.value.ArrayCells;
 import dev.dunlin.expr.value.Decimals;
+import dev.dunlin.expr.value.ExactValues;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.JsonSortKey;
 import dev.dunlin.expr.value.Series;
@@ -30,6 +29,7 @@ import dev.dunlin.expr.value.Zones;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,10 @@ public final class PlanFunctions {
   /** For an array of texts and a length: the start of each. */
   public static final String CUT_ELEMENTS = "cut_elements";
 
-  /** For a value's text, a key's cell and its column's precision: that cell, which fails if it was rounded. */
+  /**
+   * For a value's text, a key's cell and its column's precision: that cell, which fails if it was
+   * rounded.
+   */
   public static final String EXACT_KEY = "exact_key_cell";
 
   /** A float as a NUMERIC, with every digit of its binary value. */

@@ -38,8 +38,9 @@ public final class ExactValues {
         switch (type.kind()) {
           case VARCHAR -> !text.equals(cell);
           // Only the text of a computed number can have decimals here.
-          case SMALLINT, INTEGER, BIGINT -> (text.contains(".") || text.contains("e-"))
- && new BigDecimal(text).compareTo(BigDecimal.valueOf((Long) cell)) != 0;
+          case SMALLINT, INTEGER, BIGINT ->
+              (text.contains(".") || text.contains("e-"))
+                  && new BigDecimal(text).compareTo(BigDecimal.valueOf((Long) cell)) != 0;
           case TIME -> DateTimeParser.beginsWithDate(text);
           default -> false;
         };
