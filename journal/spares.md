@@ -36,6 +36,20 @@ A slow worker no longer shows. A slow event loop or a pause still does, because 
 
 **One case got worse.** A follower's event loop now relays, and every commit waits for that loop until the log is wide. So a spare whose ticks are late for 3 s rests, and tells its senders. `SparesTest` shows a median under 60 ms after that.
 
+**An owner that can never keep up** still sank the cluster, since it judges writes and stretches its epochs. With rows 2,000 times slower on one owner, writes were refused, and the rule for slow nodes did not fire, because that node got all its CPU time.
+A spare that stays ahead is better evidence than any reading of the CPU: it has the same rows and the same hot keys. Such an owner now hands over after 6 s, and the longest wait was 768 ms. Its workers must also cost more than other owners', or reads, which only owners serve, could mark them all.
+
+**A killed owner, on real processes.** Three pairs in turns, on four cores of a busy machine, with right answers:
+`stalls.py --nodes 7 --grid-width 32 --heap 900m --views 1000 --rate 8000 --warm-up 25 --seconds 10 --phases quiet,kill-owner`, with seeds 3, 4 and 5.
+
+| the bystander's p99, ms | no spares | spares |
+|---|---|---|
+| in the 10 s of the kill | 1,073, 1,529, 2,029 | **647, 637, 603** |
+| with no fault | 206, 346, 248 | 447, 308, 242 |
+| cores for each node, with no fault | 0.25, 0.30, 0.25 | 0.32, 0.38, 0.33 |
+
+Resting was turned off, and the cores were 75 to 95% busy. That state fits in memory. The customer's true size was not run.
+
 ## What it costs
 
 `stalls.py --nodes 13 --grid-width 2 --heap 400m --views 150 --rate 1000 --seconds 15 --warm-up 20 --seed 2 --phases quiet,quiet`, one run each on four cores of a busy machine, with resting turned off. Answers were right.
@@ -66,4 +80,4 @@ A view that stops its process now stops all three of a shard's nodes at once, an
 ## Checks
 
 With guests, every seed compares the stores of all runners at every cut (`RUNNERS_AGREE`). 450 such seeds, over all workloads and faults, passed before this landed. `KeptRowsTest` gives each runner its own tiny limits.
-Three tests were seen to fail without their rule: a halted spare's silence, its silence near a flood, and the handshake's report of what spares have heard.
+`dunlin chaos` passed on nine real nodes with spares, through ten faults (seed 6101). Three tests were seen to fail without their rule: a halted spare's silence, its silence near a flood, and the handshake's report of what spares have heard.

@@ -130,6 +130,25 @@ class SparesTest {
   }
 
   @Test
+  void aSlowOwnerThatHoldsUpNobodyIsStillNamed() {
+    owner.machine().setSpeed(Speed.USUAL.withRowNanos(1_500_000));
+    long first = home.database().status().version() + 5;
+    console.scheduler.runFor(3 * SECOND);
+    assertThat(home.database().versionWaits().recent())
+        .filteredOn(version -> version.number() >= first && version.longest().millis() >= 20)
+        .hasSizeGreaterThan(10)
+        .allMatch(version -> version.longest().node().equals(shard.owner()));
+  }
+
+  @Test
+  void anOwnerThatCanNeverKeepUpGivesWayToItsSpare() {
+    // A new owner is not judged.
+    console.scheduler.runFor(30 * SECOND);
+    owner.machine().setSpeed(Speed.USUAL.withRowNanos(4_000_000));
+    assertThat(console.scheduler.poll(() -> !standby.progress().isEmpty(), 8 * SECOND)).isTrue();
+  }
+
+  @Test
   void aPlannedMoveGoesToARunningSpareAtOnce() {
     owner.handOver(() -> {});
     assertThat(console.scheduler.runUntil(() -> !standby.progress().isEmpty(), SECOND)).isTrue();

@@ -301,6 +301,7 @@ public final class Epochs {
       trim();
     }
     straggling.waited(pace.unfinishedMillis());
+    straggling.wasOutrun(spares.outrunMillis());
     pace.setCutAwaited(localShards.isCutAwaited() || catalogHistory.safeCut() < safeCutWanted);
     localShards.allowWarming(timeline.isOver() && pace.isPrompt());
     if (hasCaughtUp()) {

@@ -13,6 +13,9 @@ import java.util.function.Consumer;
  * median worker, so that a hot key does not count. Barriers carry all nodes' costs. A node is slow
  * if it gets little CPU time, its workers are busy and its cost is far above the usual one.
  * Overload makes all nodes busy, and none slow.
+ *
+ * <p>A spare that stays ahead of the node is better evidence, since it has the same rows and keys.
+ * The node's cost must then only be above the usual one, as reads load every owner and no spare.
  */
 public final class Straggling {
   /** How long each measurement takes. */
@@ -43,6 +46,12 @@ public final class Straggling {
    */
   private static final double CPU_PART_MAX = 0.4;
 
+  /** More than a collection's pause. A spare that is less far ahead hides its owner's delay. */
+  private static final long OUTRUN_MILLIS_MIN = 400;
+
+  /** About 1.7 times the usual cost. */
+  private static final long OUTRUN_STEPS_MIN = 6;
+
   private static final int WINDOWS_TO_SLOW = 5;
 
   /** A node that has gained a shard is not judged yet, since its compiler may still be busy. */
@@ -71,6 +80,7 @@ public final class Straggling {
   private int slowWindows;
   private double lastShare;
   private long longestEpochMillis;
+  private long longestOutrunMillis;
   private long markMillis = FIRST_MARK_MILLIS;
 
   /** How long it will stay as it is, whatever is measured. */
@@ -95,7 +105,9 @@ public final class Straggling {
     boolean hasGained = share > lastShare * (1 + 1e-6);
     lastShare = share;
     boolean hasLateEpochs = longestEpochMillis >= LATE_MILLIS_MIN;
+    boolean isOutrun = longestOutrunMillis >= OUTRUN_MILLIS_MIN;
     longestEpochMillis = 0;
+    longestOutrunMillis = 0;
     restMillis =
         Math.max(
             hasGained ? SETTLING_MILLIS : 0,
@@ -112,6 +124,8 @@ public final class Straggling {
         busyPart >= (hasLateEpochs ? BUSY_PART_MIN : SATURATED_PART_MIN)
             && excess >= SLOW_STEPS_MIN
             && (double) cpuMillisPerCore <= CPU_PART_MAX * (double) windowMillis;
+    // A task is timed when it ends, so a later window of a long one may show no cost.
+    seemsSlow |= isOutrun && (excess >= OUTRUN_STEPS_MIN || slowWindows > 0);
     // One odd window, as of a garbage collection, does not start the count again.
     slowWindows = seemsSlow ? slowWindows + 1 : Math.max(0, slowWindows - 1);
     if (isSlow) {
@@ -128,6 +142,11 @@ public final class Straggling {
   /** Takes how long ago the oldest unfinished epoch closed. */
   void waited(long millis) {
     longestEpochMillis = Math.max(longestEpochMillis, millis);
+  }
+
+  /** Takes how long ago a spare finished an epoch that this node has not. */
+  void wasOutrun(long millis) {
+    longestOutrunMillis = Math.max(longestOutrunMillis, millis);
   }
 
   /** What to tell the others, if it has been measured. */

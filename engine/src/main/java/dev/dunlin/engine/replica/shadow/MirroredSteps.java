@@ -96,7 +96,7 @@ final class MirroredSteps implements StepSource {
   }
 
   @Override
-  public void tick() {
+  public void tick(long finished) {
     if (localShards.hasCatalog(id) && nowMillis() >= requestAtMillis) {
       requestAtMillis = nowMillis() + REQUEST_MILLIS;
       post.prepare(owner, new ReplicaMessage.Request(id, attempt)).run();

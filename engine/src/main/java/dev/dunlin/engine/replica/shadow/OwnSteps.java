@@ -190,7 +190,7 @@ final class OwnSteps implements StepSource {
   }
 
   @Override
-  public void tick() {
+  public void tick(long finished) {
     trees.forgetBehind(catalogHistory.safeCut());
     if (reading == null) {
       return;
@@ -200,7 +200,8 @@ final class OwnSteps implements StepSource {
         trees.heardThrough(Math.max(reading.heardThrough, backlog.droppedThrough()));
     boolean isSuccessor = shard.successor().equals(Optional.of(self));
     ReplicaMessage.Need need =
-        new ReplicaMessage.Need(shard.id(), reading.heardThrough, isSuccessor ? backlog.after : 0);
+        new ReplicaMessage.Need(
+            shard.id(), reading.heardThrough, finished, isSuccessor ? backlog.after : 0);
     if (!need.equals(toldNeed) || nowMillis() - toldAtMillis >= REPEAT_NEED_MILLIS) {
       toldNeed = need;
       toldAtMillis = nowMillis();

@@ -44,9 +44,11 @@ sealed interface ReplicaMessage {
    * A spare tells the other replicas what it still needs, since any may own the shard next.
    *
    * @param heardThrough it has all rows up to this epoch
+   * @param finished the last epoch that it has run, or 0
    * @param awaitedCut a planned move waits until a cut from this epoch on is safe, or 0
    */
-  record Need(ShardId shard, long heardThrough, long awaitedCut) implements ReplicaMessage {}
+  record Need(ShardId shard, long heardThrough, long finished, long awaitedCut)
+      implements ReplicaMessage {}
 
   /** A spare tells all that send it rows to stop that for so long, or with 0 to go on at once. */
   record Rest(ShardId shard, long millis) implements ReplicaMessage {}
@@ -70,7 +72,10 @@ sealed interface ReplicaMessage {
               .writeLong(lead.finished());
       case Rest rest -> out.writeByte(4).writeLong(rest.millis());
       case Need need ->
-          out.writeByte(3).writeLong(need.heardThrough()).writeLong(need.awaitedCut());
+          out.writeByte(3)
+              .writeLong(need.heardThrough())
+              .writeLong(need.finished())
+              .writeLong(need.awaitedCut());
     }
   }
 
@@ -88,7 +93,7 @@ sealed interface ReplicaMessage {
               in.readLong(),
               in.readList(Step::read));
       case 2 -> new Lead(shard, in.readLong(), in.readLong(), in.readLong(), in.readLong());
-      case 3 -> new Need(shard, in.readLong(), in.readLong());
+      case 3 -> new Need(shard, in.readLong(), in.readLong(), in.readLong());
       case 4 -> new Rest(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of message for a replica " + tag);
     };

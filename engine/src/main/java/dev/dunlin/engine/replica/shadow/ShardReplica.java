@@ -114,7 +114,7 @@ final class ShardReplica {
     } else if (localShards.hasCatalog(id)) {
       readiness.asked(nowMillis());
     }
-    source.tick();
+    source.tick(hasHalts() ? 0 : localShard.finished());
   }
 
   /** Does all that can be done now. */

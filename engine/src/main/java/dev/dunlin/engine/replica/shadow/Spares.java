@@ -12,6 +12,9 @@ import dev.dunlin.overlay.Runners;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ public final class Spares {
   /** For each owned shard that has resumed in the present routing term. */
   private final Map<ShardId, ReplicaMessage.Lead> leads = new HashMap<>();
 
+  /** For those, when word came that a spare had finished each epoch which this node has not. */
+  private final Map<ShardId, NavigableMap<Long, Long>> outrunAtMillis = new HashMap<>();
+
   private final Map<NodeId, Long> restingUntilMillis = new HashMap<>();
 
   private volatile @Nullable Placed placed;
@@ -53,12 +59,14 @@ public final class Spares {
     placed = new Placed(self, ring, runners);
     restingUntilMillis.keySet().removeIf(node -> runners.shardOf(node).isEmpty());
     leads.values().removeIf(lead -> lead.routing() != ring.roster().routing());
+    outrunAtMillis.keySet().retainAll(leads.keySet());
     needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
   }
 
   void suspend() {
     placed = null;
     leads.clear();
+    outrunAtMillis.clear();
   }
 
   /** Whether any of this node's shards has one. Any thread may ask. */
@@ -92,6 +100,15 @@ public final class Spares {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** For how long some spare has been ahead of this node, which owns its shard, or 0. */
+  public long outrunMillis() {
+    return outrunAtMillis.values().stream()
+        .filter(at -> !at.isEmpty())
+        .mapToLong(at -> clock.nowMillis() - at.firstEntry().getValue())
+        .max()
+        .orElse(0);
+  }
+
   /** An owned shard goes on in a new routing term. See {@link ReplicaMessage.Lead}. */
   public void resumed(ShardId shard, long resentAfter, long firstLive) {
     Placed now = placed;
@@ -105,6 +122,8 @@ public final class Spares {
   void finished(ShardId shard, long epoch) {
     ReplicaMessage.Lead last = leads.get(shard);
     if (last != null) {
+      Optional.ofNullable(outrunAtMillis.get(shard))
+          .ifPresent(at -> at.headMap(epoch, true).clear());
       lead(
           new ReplicaMessage.Lead(
               shard, last.routing(), last.resentAfter(), last.firstLive(), epoch));
@@ -114,6 +133,12 @@ public final class Spares {
   void receive(NodeId from, ReplicaMessage.Need need) {
     if (sparesOf(need.shard()).contains(from)) {
       needs.put(new Spare(need.shard(), from), new Heard(need, clock.nowMillis()));
+      ReplicaMessage.Lead lead = leads.get(need.shard());
+      if (lead != null && need.finished() > lead.finished()) {
+        outrunAtMillis
+            .computeIfAbsent(need.shard(), _ -> new TreeMap<>())
+            .putIfAbsent(need.finished(), clock.nowMillis());
+      }
     }
   }
 

@@ -13,8 +13,8 @@ sealed interface StepSource permits MirroredSteps, OwnSteps {
   /** Why its backlog lacks a step that will never come, if it does. */
   Optional<String> fault();
 
-  /** Called about ten times a second. */
-  void tick();
+  /** Called about ten times a second, with the last epoch that the replica has finished. */
+  void tick(long finished);
 
   /** Drops its backlog, and begins another. */
   void startOver();

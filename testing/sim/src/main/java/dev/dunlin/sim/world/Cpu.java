@@ -18,7 +18,7 @@ final class Cpu {
   /** Runs a task, and keeps its thread's gate shut for as long as it has cost. */
   void run(Gate thread, Runnable task) {
     task.run();
-    long micros = taskNanos / 1_000;
+    long micros = taskMicros();
     taskNanos = 0;
     if (micros > 0) {
       thread.shut();
@@ -34,11 +34,16 @@ final class Cpu {
 
   /** Does something that another thread or node can see, once the running task has got that far. */
   void whenSpent(Runnable effect) {
-    if (taskNanos < 1_000) {
+    if (taskMicros() == 0) {
       effect.run();
     } else {
-      afterMicros.accept(taskNanos / 1_000, effect);
+      afterMicros.accept(taskMicros(), effect);
     }
+  }
+
+  /** What the running task has spent so far. */
+  long taskMicros() {
+    return taskNanos / 1_000;
   }
 
   /** What all threads have spent so far. */

@@ -75,7 +75,7 @@ public final class NodeProcess {
 
     @Override
     public long nowMillis() {
-      long micros = scheduler.nowMicros() - unreadMicros;
+      long micros = scheduler.nowMicros() + cpu.taskMicros() - unreadMicros;
       unreadMicros = 0;
       return clockOffsetMillis + micros / 1000;
     }
