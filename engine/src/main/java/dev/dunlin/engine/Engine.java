@@ -423,6 +423,7 @@ public final class Engine {
     seat = next;
     custody = new Custody(next, log, shardReplicas, membership);
     majority.adopt(next.roster);
+    localShards.suspend();
     shardReplicas.adopt(next.ring, next.self);
     resourcePressure.review();
     if (run != null) {
@@ -494,7 +495,7 @@ public final class Engine {
     standDownIfCutOff();
     standDownIfSpent();
     pauseForCatchUp();
-    shardReplicas.tick();
+    shardReplicas.tick(resourcePressure.isTight());
     membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);

@@ -240,7 +240,6 @@ public final class LocalShards {
    * @param copies the shards and halves that it is to run beside their owners
    */
   public void adopt(Ring ring, NodeId self, Collection<Shard> copies) {
-    listener = null;
     boolean keepsHistory = history == ring.roster().histories().current();
     long sharedEpoch = enter(ring.roster().histories());
     shards.clear();

@@ -11,7 +11,7 @@ import dev.dunlin.overlay.Shard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.LinkedHashMap;
 
 /**
  * Streams the steps of this node's shards to their migration replicas. Nothing here ever waits for
@@ -25,13 +25,19 @@ final class Mirrors {
    */
   private record Allowed(Shard range, NodeId node, ShardId source) {}
 
+  private record Copy(ShardId shard, NodeId node) {}
+
+  /** A copy repeats its request, so one that is silent for this long has been dropped. */
+  private static final long SILENCE_MILLIS_MAX = 2_000;
+
   private record Stream(Allowed shadow, LocalShard source, Mirror mirror) {}
 
   private final Environment environment;
   private final LocalShards localShards;
   private final Post post;
-  private final Map<ShardId, Allowed> allowed = new HashMap<>();
-  private final Map<ShardId, Stream> streams = new TreeMap<>();
+  private final Map<Copy, Allowed> allowed = new HashMap<>();
+  private final Map<Copy, Stream> streams = new LinkedHashMap<>();
+  private final Map<Copy, Long> askedAtMillis = new HashMap<>();
   private boolean flushQueued;
 
   Mirrors(Environment environment, LocalShards localShards, Post post) {
@@ -44,16 +50,20 @@ final class Mirrors {
   void adopt(Ring ring, NodeId self) {
     allowed.clear();
     for (Shard shard : ring.ownedBy(self)) {
-      shard
-          .successor()
-          .ifPresent(node -> allowed.put(shard.id(), new Allowed(shard, node, shard.id())));
+      for (NodeId node : shard.group()) {
+        allowed.put(new Copy(shard.id(), node), new Allowed(shard, node, shard.id()));
+      }
       if (shard.splitting()) {
-        shard.halves().forEach(half -> allowed.put(half.id(), new Allowed(half, self, shard.id())));
+        shard.halves().forEach(half -> allowed.put(new Copy(half.id(), self), new Allowed(half, self, shard.id())));
       }
     }
-    streams
-        .values()
-        .removeIf(stream -> !isAllowed(stream.shadow().range().id(), stream.shadow().node()));
+    streams.keySet().retainAll(allowed.keySet());
+  }
+
+  void tick() {
+    long nowMillis = environment.eventLoop().nowMillis();
+    askedAtMillis.values().removeIf(millis -> nowMillis - millis > SILENCE_MILLIS_MAX);
+    streams.keySet().retainAll(askedAtMillis.keySet());
   }
 
   void suspend() {
@@ -62,12 +72,14 @@ final class Mirrors {
   }
 
   void receive(NodeId from, ReplicaMessage.Request request) {
-    Allowed shadow = allowed.get(request.shard());
-    if (shadow == null || !shadow.node().equals(from)) {
+    Copy copy = new Copy(request.shard(), from);
+    Allowed shadow = allowed.get(copy);
+    if (shadow == null) {
       return;
     }
+    askedAtMillis.put(copy, environment.eventLoop().nowMillis());
     LocalShard source = localShards.localShard(shadow.source());
-    Stream old = streams.get(request.shard());
+    Stream old = streams.get(copy);
     if (old != null && old.source().equals(source) && old.mirror().attempt == request.attempt()) {
       return;
     }
@@ -76,7 +88,7 @@ final class Mirrors {
       Mirror mirror =
           new Mirror(
               shadow.range(), request.attempt(), environment.random().nextLong(), source.closed());
-      streams.put(request.shard(), new Stream(shadow, source, mirror));
+      streams.put(copy, new Stream(shadow, source, mirror));
     }
   }
 
@@ -96,11 +108,6 @@ final class Mirrors {
       }
     }
     return false;
-  }
-
-  private boolean isAllowed(ShardId shard, NodeId node) {
-    Allowed shadow = allowed.get(shard);
-    return shadow != null && shadow.node().equals(node);
   }
 
   private boolean isCongested() {

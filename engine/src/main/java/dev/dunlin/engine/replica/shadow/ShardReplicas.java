@@ -65,6 +65,9 @@ public final class ShardReplicas {
   private final Mirrors mirrors;
   private final Spares spares;
   private final Rests rests;
+  private final StandbyCopies standbyCopies = new StandbyCopies(this::takeLoad);
+  private long loadCpuMillis;
+  private long loadAtMillis;
   private final SwitchPace switchPace;
   private Map<ShardId, Running> running = new TreeMap<>();
 
@@ -132,6 +135,9 @@ public final class ShardReplicas {
     for (Shard shard : now.ring().keptBy(now.self())) {
       awaitedCopies(shard, now.self()).forEach(copy -> wholes.put(copy, shard));
     }
+    standbyShards(now).stream()
+        .limit(standbyCopies.count())
+        .forEach(shard -> wholes.put(shard, shard));
     localShards.adopt(now.ring(), now.self(), wholes.keySet());
 
     Map<ShardId, Running> before = running;
@@ -154,6 +160,26 @@ public final class ShardReplicas {
     if (lastOwnSteps != null && !lastOwnSteps.equals(ownSteps)) {
       lastOwnSteps.abandon();
     }
+  }
+
+  /** Those that it would inherit, if it is an owner. The ones that it runs already come first. */
+  private List<Shard> standbyShards(Placed now) {
+    return now.ring().keptBy(now.self()).stream()
+        .filter(shard -> !now.ring().ownedBy(now.self()).isEmpty() && shard.active())
+        .filter(shard -> shard.standby().equals(Optional.of(now.self())))
+        .filter(shard -> shard.complete().contains(now.self()))
+        .sorted(Comparator.comparing(shard -> !running.containsKey(shard.id())))
+        .toList();
+  }
+
+  /** The part of its own cores that it has used since the last call, or the machine's if higher. */
+  private double takeLoad() {
+    long nowMillis = environment.eventLoop().nowMillis();
+    long cpuMillis = environment.cpuMillisPerCore().getAsLong();
+    double part = (double) (cpuMillis - loadCpuMillis) / (double) Math.max(1, nowMillis - loadAtMillis);
+    loadCpuMillis = cpuMillis;
+    loadAtMillis = nowMillis;
+    return Math.max(part, environment.machineLoad().getAsDouble());
   }
 
   private OwnSteps ownStepsOf(Shard shard, @Nullable StepSource old, Placed now) {
@@ -227,10 +253,11 @@ public final class ShardReplicas {
     return one.replica().isOwnerLate() && switchPace.waitsForLateOwner(one.urgency());
   }
 
-  public void tick() {
+  /** {@code isTight} says whether the node's recent changes are near their limit. */
+  public void tick(boolean isTight) {
     Placed now = placed;
     if (now != null) {
-      tick(now);
+      tick(now, isTight);
     }
     spareLagMillis =
         running.values().stream()
@@ -241,19 +268,34 @@ public final class ShardReplicas {
             .orElse(OptionalLong.empty());
   }
 
-  private void tick(Placed now) {
+  private void tick(Placed now, boolean isTight) {
+    boolean isPressed = isTight;
     boolean wasResting = rests.isResting();
     now.spare()
         .map(shard -> shard.standby().equals(Optional.of(now.self())))
         .ifPresent(isStandby -> rests.review(isStandby, environment.eventLoop().nowMillis()));
+    mirrors.tick();
     advance();
     for (Running one : running.values()) {
       one.replica().tick(!awaitedCopies(one.whole(), now.self()).isEmpty());
       if (one.replica().backlogBytes() > environment.memory().recentBytesMax() / running.size()) {
         one.replica().startOver("it is too far behind");
+        isPressed = true;
         if (one.replica().source.equals(ownSteps)) {
           rests.begin(environment.eventLoop().nowMillis());
         }
+      }
+    }
+    if (!localShards.owned().isEmpty()) {
+      int copiesBefore = standbyCopies.count();
+      standbyCopies.review(
+          standbyShards(now).size(),
+          isPressed,
+          running.values().stream().anyMatch(one -> one.replica().isCatchingUp()),
+          environment.eventLoop().nowMillis());
+      if (standbyCopies.count() != copiesBefore) {
+        environment.observer().log("it runs %d of its standbys".formatted(standbyCopies.count()));
+        arrange(now);
       }
     }
     if (rests.isResting() != wasResting) {
