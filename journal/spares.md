@@ -81,3 +81,42 @@ A view that stops its process now stops all three of a shard's nodes at once, an
 
 With guests, every seed compares the stores of all runners at every cut (`RUNNERS_AGREE`). 450 such seeds, over all workloads and faults, passed before this landed. `KeptRowsTest` gives each runner its own tiny limits.
 `dunlin chaos` passed on nine real nodes with spares, through ten faults (seed 6101). Three tests were seen to fail without their rule: a halted spare's silence, its silence near a flood, and the handshake's report of what spares have heard.
+
+## Small clusters: tried, and not adopted
+
+Where every node owns shards, a place in the grid is a node, and no other node has all its shards. So nothing can race there, and a copy only saves the replay.
+`58a924b6` runs an owner's standbys as migration replicas. It adds one every 3 s while the node is under 60% busy, and drops them over 75% or when recent changes near their limit.
+
+Five simulated nodes lose one, 1.8 s after a checkpoint (`StandbyCopiesTest` in that commit). A bystander's waits from then on, in ms, as the median and the longest:
+
+| cost of a row | warm standbys | copies | copies that ran |
+|---|---|---|---|
+| 0.4 ms | 28, 578 | 36, **224** | all, or nearly |
+| 0.8 ms | 138, 1,334 | 185, **537** | they started and stopped |
+| 1.2 ms, an overload after the kill | 2,203, 2,622 | 2,158, 2,568 | almost none |
+
+One pair of real runs had four nodes of one core and two shards, 1,000 views and 8,000 events/s, on four cores of a busy machine. Answers were right. We did not record how many copies ran.
+
+| with no fault | warm standbys | copies |
+|---|---|---|
+| result p50 and p99, ms | 80, 162 | 103, 225 |
+| events per CPU-second | 4,995 | 4,150 |
+
+So copies took 60% off a failover, and made every other result about 30% later. A copy's slices queue on the same threads and cores as the owners' own.
+The highest rate of five large nodes was not measured, and the rule flaps near its bounds. Small clusters therefore keep their warm standbys, and `WarmStandbys`, `Mirror` and `MirroredSteps` stay.
+To go on from that commit, first run copies on threads of the lowest priority, and then measure five nodes of six cores at 400,000 events/s and at their highest rate.
+
+## Where this stands
+
+Built: spares wherever there are guests, the race, halts, catching up, resting, and the hand-over of an owner that falls behind. These are not:
+
+1. **Measuring on separate machines.** Every real run above shared four cores, where racing can only cost. A node of 800 will have about 60 links, where a guest had three or so, and nobody has timed their TLS handshakes at a start.
+   At the true size an owner uses 0.66 cores, so ten nodes on eight cores will pass 80%, and some spares will rest.
+2. **A spare that falls behind loses its caches.** It becomes a new warm standby, and refills them. To keep them, a worker must stop exactly at a cut and pass its `LsmTree` and `Flow` to a `CacheWarmer`, dropping the caches that warming does not update.
+   `WarmStandbys` could then be a state of `ShardReplica`. An owner that hands over also starts again from nothing.
+3. **Builds do not give way to spares.** A build that keeps a machine over 80% for 10 s makes spares rest.
+4. **A change of owner still begins a routing term,** which restarts every exchange. That is the takeover's third step, and its order is:
+   - A spare ends the barrier's rounds and the feeds' in its own `SpareTrees` (`Routes.isForShards`), so that it needs no host.
+   - `Places.ofShards` gives every shard a place, also the second of one owner, and a node has one `Trees` for each place that it runs. `SpareTrees` and `TermRuntime`'s trees become one class.
+   - Today an owner's messages make the trees complete. Once none is special, a runner must resend from `Sent` when a receiver asks, and that replaces the handshake for a single death.
+   - A flood must then be decided alike on all runners, by a bound in the log, since no one runner's meter will be the owner's.

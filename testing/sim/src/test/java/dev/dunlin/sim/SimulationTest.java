@@ -94,7 +94,11 @@ class SimulationTest {
     Seeds seeds = Seeds.run(Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS_MAX / 10, options, System.out);
     assertThat(seeds.failures()).isEmpty();
     assertThat(seeds.tallies())
-        .containsKeys("writes saved by the route", "results compared", "subscriptions resumed");
+        .containsKeys(
+            "writes saved by the route",
+            "results compared",
+            "subscriptions resumed",
+            "checks of three runners' stores");
   }
 
   @Test
