@@ -223,7 +223,10 @@ final class SubscriptionRows implements Rows {
 
   /** Queues the changes, if any, and then changes with no rows to stand for the progress row. */
   private void accept(Changes all) {
-    coming = null;
+    // A failure stays. It may have swallowed a version, so no later one may be asked for.
+    if (coming != null && !coming.isCompletedExceptionally()) {
+      coming = null;
+    }
     if (all.version() <= lookedUpAt) {
       return;
     }

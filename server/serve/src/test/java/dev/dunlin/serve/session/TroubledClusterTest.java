@@ -1,11 +1,15 @@
 package dev.dunlin.serve.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.ChangeCause;
+import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.LongColumn;
@@ -52,7 +56,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +66,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 
@@ -76,6 +83,12 @@ class TroubledClusterTest {
 
   private final CompletableFuture<Void> subscriptionClosed = new CompletableFuture<>();
   private final List<Integer> writeSizes = Collections.synchronizedList(new ArrayList<>());
+  private final Queue<Changes> versions = new ConcurrentLinkedQueue<>();
+
+  /** The node has no catalog between handing out this version and the next. */
+  private volatile long versionOfOutage = -1;
+
+  private volatile boolean isOut;
   private volatile Relation.Table table = TABLE;
   private volatile Relation.Table tableAfterRead = TABLE;
   private volatile boolean isStale = true;
@@ -99,6 +112,28 @@ class TroubledClusterTest {
   @AfterEach
   void disconnect() throws SQLException {
     connection.close();
+  }
+
+  @Test
+  void aSubscriptionThatHasFailedAtAVersionDoesNotGoOnAfterIt() throws SQLException {
+    Batch none = Batch.empty(TABLE.types());
+    versions.add(Changes.progress(5, 1, none));
+    versions.add(Changes.progress(6, 1, none));
+    for (long version = 7; version <= 8; version++) {
+      Batch row = new BatchBuilder(TABLE.types(), 1).add(1, version).build();
+      versions.add(new Changes(version, 1, List.of(ChangeOp.INSERT), ChangeCause.WRITE, row, true));
+    }
+    versionOfOutage = 7;
+    CopyOut copy =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (SUBSCRIBE t AFTER 4) TO STDOUT");
+    assertThat(copy.readFromCopy()).asString(UTF_8).startsWith("5\t1\tprogress");
+    assertThat(copy.readFromCopy()).asString(UTF_8).startsWith("6\t1\tprogress");
+    assertThatThrownBy(copy::readFromCopy)
+        .hasMessageContaining("out of the cluster")
+        .hasMessageContaining("AFTER 6");
   }
 
   @Test
@@ -185,6 +220,9 @@ class TroubledClusterTest {
   private final class Troubled implements Database, Catalog, Subscription {
     @Override
     public Catalog catalog() {
+      if (isOut) {
+        throw new SqlException("57P03", "this node is out of the cluster");
+      }
       return this;
     }
 
@@ -329,7 +367,9 @@ class TroubledClusterTest {
 
     @Override
     public CompletableFuture<Changes> next() {
-      return new CompletableFuture<>();
+      Changes next = versions.poll();
+      isOut = next != null && next.version() == versionOfOutage;
+      return next == null ? new CompletableFuture<>() : CompletableFuture.completedFuture(next);
     }
 
     @Override
