@@ -129,6 +129,18 @@ public final class Batch {
     return new Batch(others, weights);
   }
 
+  /** Rows of some types, with these cells at some ascending places, and NULL at the others. */
+  public Batch padded(List<Integer> places, List<Type> types) {
+    if (places.size() == types.size()) {
+      return this;
+    }
+    List<Column> all = nulls(types, size());
+    for (int column = 0; column < places.size(); column++) {
+      all.set(places.get(column), columns[column]);
+    }
+    return withColumns(all);
+  }
+
   /**
    * The rows at {@code rows[from]} up to {@code rows[to - 1]}. Each column gets new arrays, which
    * the caller may change until it shares the batch.

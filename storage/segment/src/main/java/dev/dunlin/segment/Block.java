@@ -8,7 +8,9 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.PackedLongs;
 import dev.dunlin.core.WireReader;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,34 @@ final class Block {
     for (int column = 0; column < columns.length; column++) {
       columns[column] = new Lane(in, rowCount, columns);
       dictionaries[column] = columns[column].hasCodes ? new Entries(in) : null;
+    }
+  }
+
+  private Block(Block whole, List<Integer> places) {
+    shape = whole.shape;
+    rowCount = whole.rowCount;
+    weights = whole.weights;
+    columns = new Lane[places.size()];
+    dictionaries = new Entries[columns.length];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = whole.columns[places.get(column)];
+      dictionaries[column] = whole.dictionaries[places.get(column)];
+    }
+  }
+
+  /** Only some of its columns, to be decoded. The result knows no keys or positions. */
+  Block withColumns(List<Integer> places) {
+    return new Block(this, places);
+  }
+
+  /** Gives the rows from one up to another whose weights are negative. */
+  void forEachRetraction(int from, int to, IntConsumer out) {
+    long[] decoded = new long[to - from];
+    weights.copyTo(from, to, decoded, 0);
+    for (int row = from; row < to; row++) {
+      if (decoded[row - from] < 0) {
+        out.accept(row);
+      }
     }
   }
 

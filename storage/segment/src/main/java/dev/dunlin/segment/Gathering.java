@@ -168,6 +168,48 @@ final class Gathering {
     return buffer;
   }
 
+  /** Some columns of the rows that it has taken, as they came. There are some, all from blocks. */
+  Batch toColumns(List<Integer> columns) {
+    Gathering narrow = new Gathering(layout, times);
+    for (Part part : parts) {
+      narrow.parts.add(
+          new Part(part.block().withColumns(columns), part.from(), part.to(), part.rows()));
+    }
+    narrow.rowCount = rowCount;
+    try (RowBuffer rows = narrow.decode()) {
+      return rows.toBatch();
+    }
+  }
+
+  /** Keeps only those at some ascending places among these. */
+  void keep(int[] places) {
+    if (places.length == rowCount) {
+      return;
+    }
+    List<Part> all = List.copyOf(parts);
+    parts.clear();
+    rowCount = places.length;
+    int next = 0;
+    int start = 0;
+    for (Part part : all) {
+      int[] listed = part.rows();
+      int end = start + (listed == null ? part.to() - part.from() : listed.length);
+      int first = next;
+      while (next < places.length && places[next] < end) {
+        next++;
+      }
+      if (first < next) {
+        int[] rows = new int[next - first];
+        for (int i = 0; i < rows.length; i++) {
+          int place = places[first + i] - start;
+          rows[i] = listed == null ? part.from() + place : listed[place];
+        }
+        parts.add(new Part(part.block(), 0, 0, rows));
+      }
+      start = end;
+    }
+  }
+
   /** The same as a batch, unless no row is left. */
   @Nullable Batch toBatch(long from, long to) {
     // A run gives just the wanted rows, sorted and folded.

@@ -101,6 +101,14 @@ public final class Snapshot {
         .forEachRemaining(out);
   }
 
+  /**
+   * Scans for some rows and columns of an arc. Unless the rows are {@linkplain #pin pinned}, it
+   * must end before the store or its tree next changes.
+   */
+  public FilteredScan scan(Arc arc, ScanFilter filter) {
+    return new FilteredScan(sources(), arc, filter, rows.settings());
+  }
+
   /** {@link #getByHash} in steps. */
   public KeyCursor cursorByHash(long[] keyHashes) {
     return new KeyCursor(
