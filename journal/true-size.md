@@ -28,3 +28,35 @@ A shard holds the horizon only while over 20 MB are unread. The step is the leas
 A scan holds the segments open, and copies the list of its own stores' recent batches. Those few megabytes count as the query's memory once the shard has forgotten the version.
 
 A `LIMIT` with no order ends early only on a shard with over 10,000 rows. Smaller relations still give their least rows, so that examples and tests read the same every time. On a large one, pages by `OFFSET` with no `ORDER BY` used to fit together by that accident, and no longer do.
+
+## The scan
+
+The bound is the time to read the files, check them, and decode the lanes of the columns that a query needs. These are CPU milliseconds over one shard of 7.1 million payments, in 170 MB and 436 runs, on a busy machine.
+
+| | the old scan | `FilteredScan` | bound |
+|---|---|---|---|
+| a selective filter | 1,898 | 125 | 50 |
+| the same in the last ten minutes | 4.9 | 1.7 | 0.4 |
+| all rows, 3 columns | 1,898 | 278 | |
+| all rows, 11 columns | 1,898 | 580 | |
+
+So it is 2.5 times the bound, where we had aimed for twice. Its profile is flat. With cold files, the filter took 270 to 400 ms against a bound of 80 to 95, on a disk that is far faster than the target's.
+
+The old scan sorted every row only so that retractions would meet their rows. Those are few, so the new one notes their keys first, and folds only the rows with such keys.
+Expiry's passes do not use it. They keep whole rows in their encoded form, so they have nothing to decode.
+
+## Builds
+
+| option | |
+|---|---|
+| Each shard logs how far it has read | A step would follow local timing, and three replicas that run one shard would differ |
+| The coordinator logs the next arc early, to be applied some epochs later | One slow shard still stalls that epoch, and a step's size is fixed before anyone knows its rows |
+| **Shards read ahead as a cache, and barriers advise the coordinator** | A step is still one logged arc. A replica with no cache gets the same rows, only later |
+
+A scan for each build would read the table twenty times for twenty new views. So builds share one, and only those that want under 1/32 of its rows go ahead.
+
+A view that is bounded by `now()` still takes all rows. Its store by time is shared with views of other intervals, and a lower bound in its feed would end that sharing. The bound would also have to fall when the time is started anew.
+
+## A backlog of expiry
+
+Steps of 4,096 rows need 17 minutes for an overdue hour at the true size, so they now grow. Our first version judged only by time and memory, and its steps outgrew what a pass keeps. Each then read a whole store on the worker. So they also stay under half a pass.

@@ -6,7 +6,7 @@ import { listing } from "./listing.js";
 import { openInEditor } from "./sql.js";
 
 /** @typedef {{rowsPerSecond: number | null, bytes: number, lagVersions: number, operators: number[], shared: number}} Cost */
-/** @typedef {{name: string, version: number, state: string, percent: number, errorRows: number, reason: string | null, sql: string, cost?: Cost}} Query */
+/** @typedef {{name: string, version: number, state: string, percent: number, secondsLeft: string | null, errorRows: number, reason: string | null, sql: string, cost?: Cost}} Query */
 
 /** Only an administrator is told. @returns {Promise<Map<string, Cost>>} */
 export const costs = () =>
@@ -33,9 +33,10 @@ async function whyGone(name) {
 }
 
 /** @param {Query} query */
-function state({ state, percent }) {
+function state({ state, percent, secondsLeft }) {
+  const left = secondsLeft === null ? "" : `, ${secondsLeft} s left`;
   return state === "building"
-    ? meter(percent / 100, `${percent}% built`, "warn")
+    ? meter(percent / 100, `${percent}% built${left}`, "warn")
     : badge(state, state === "live" ? "good" : state === "unchecked" ? "plain" : "bad");
 }
 
@@ -166,7 +167,8 @@ export function queries(signal) {
   }
 
   async function look() {
-    const listing = "SELECT name, query_version, state, percent_built, error_rows, reason, sql FROM dunlin.queries";
+    const listing =
+      "SELECT name, query_version, state, percent_built, seconds_left, error_rows, reason, sql FROM dunlin.queries";
     const [rows, byName] = await Promise.all([select(listing), costs()]);
     all = rows.map((row) => ({
       name: `${row.name}`,
@@ -174,6 +176,7 @@ export function queries(signal) {
       state: stateOf(row),
       errorRows: Number(row.error_rows),
       percent: Number(row.percent_built),
+      secondsLeft: row.seconds_left,
       reason: row.reason,
       sql: `${row.sql}`,
       cost: row.state === "live" ? byName.get(`${row.name}`) : undefined,

@@ -93,6 +93,11 @@ public record Settings(
         logQuorum);
   }
 
+  public Settings withCheckpoints(CheckpointSettings others) {
+    return new Settings(
+        epochMillis, checkpointMillis, log, others, builds, catalogSnapshotBytesMin, lifetimes);
+  }
+
   public Settings withBuilds(BuildSettings others) {
     return new Settings(
         epochMillis,

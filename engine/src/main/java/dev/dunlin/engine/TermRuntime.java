@@ -460,7 +460,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
         gateway.advanced(this);
       }
       if (epochs.hasCaughtUp()) {
-        backfillCoordinator.advance(time());
+        backfillCoordinator.advance(time(), epochs.readAhead());
       }
     }
     epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));

@@ -157,7 +157,10 @@ final class Desk {
   }
 
   private Connection connect() throws SQLException {
-    return Jdbc.connect(address, "socketTimeout=" + patience.toSeconds());
+    Connection connection = Jdbc.connect(address, "socketTimeout=" + 2 * patience.toSeconds());
+    // A build sends notices of its progress, so its connection is never silent.
+    Jdbc.execute(connection, "SET statement_timeout = " + patience.toMillis());
+    return connection;
   }
 
   private static LocalDateTime ago(Duration span) {

@@ -22,7 +22,7 @@ public record TrueSize(int shards, double share, boolean isRetentionLate) {
 
   private static final long SHARD_RATE = 5_625;
   private static final long HEAP_MIB = 2_400;
-  private static final long HEAP_MIB_MIN = 384;
+  private static final long HEAP_MIB_MIN = 1_024;
 
   /** What the caches may take of that heap. */
   private static final long CACHE_BYTES = 856L << 20;

@@ -27,6 +27,7 @@ final class Epoch {
   private final Fills fillsBefore;
   private final BitSet filled = new BitSet(0);
   private final int firstNewOperator;
+  private final boolean hasStep;
   private final Map<Integer, List<Handout>> handoutsByStage;
   final Map<RelationId, Batch> tableChanges;
 
@@ -65,6 +66,8 @@ final class Epoch {
     plan.fills().filling().forEach(filled::set);
     firstNewOperator = before.nextOperator();
     handoutsByStage = Handout.between(before, plan);
+    hasStep =
+        fillsBefore.cursors().keySet().stream().anyMatch(source -> hasMoved(source, before, plan));
     this.tableChanges = tableChanges;
     delivered = (List<Section>[]) new List<?>[plan.stageLimit()];
 
@@ -101,8 +104,16 @@ final class Epoch {
 
   /** Whether a scan has moved since the epoch before. */
   boolean hasStep() {
-    return fillsBefore.cursors().entrySet().stream()
-        .anyMatch(scan -> scan.getValue() != plan.fills().cursorOf(scan.getKey()));
+    return hasStep;
+  }
+
+  private static boolean hasMoved(int source, SharedPlan before, SharedPlan after) {
+    Node now = after.nodes().find(source);
+    return before.fills().cursorOf(source) != after.fills().cursorOf(source)
+        || (now != null
+            && before.nodes().get(source).taps().values().stream()
+                .anyMatch(tap ->
+                    tap.ownCursor() > 0 && !tap.equals(now.taps().find(tap.edge().number()))));
   }
 
   private static boolean has(Set<Integer> operators, int operator) {

@@ -434,14 +434,31 @@ final class Graph implements Normaliser.Operators {
     if (node == null || joins.holdsBackScan(node)) {
       return;
     }
-    for (Tap tap : cursors.move(node, to)) {
-      joinMoves.mayWiden(tap.edge().target());
-      if (tap.retiring()) {
-        disconnect(List.of(tap.edge()));
-        forget(tap.edge());
-      } else {
-        update(nodes.get(source).with(tap.edge()));
+    cursors.move(node, to).forEach(this::finish);
+  }
+
+  void moveFeeds(int source, List<Integer> feeds, long to) {
+    for (int feed : feeds) {
+      Node node = nodes.find(source);
+      Tap tap = node == null ? null : node.taps().find(feed);
+      if (node == null || tap == null || tap.retiring() || to <= tap.ownCursor()) {
+        continue;
       }
+      if (to >= tap.end()) {
+        finish(tap);
+      } else {
+        update(node.with(new Tap(tap.edge(), tap.start(), false, to)));
+      }
+    }
+  }
+
+  private void finish(Tap tap) {
+    joinMoves.mayWiden(tap.edge().target());
+    if (tap.retiring()) {
+      disconnect(List.of(tap.edge()));
+      forget(tap.edge());
+    } else {
+      update(nodes.get(tap.edge().source()).with(tap.edge()));
     }
   }
 

@@ -512,11 +512,11 @@ final class JoinInstance implements Multiplier {
     BitSet read = JoinInputs.columnsOf(step, side, running.node.columnsReadAt(running.cursor));
     List<Integer> places =
         stores.placesOf(read.stream().filter(at -> !stores.omitted.get(at)).boxed().toList());
-    return JoinStores.padded(rows.withColumns(rows.columns(places)), places, stores.types);
+    return rows.withColumns(rows.columns(places)).padded(places, stores.types);
   }
 
   private static Batch result(Sides now, Batch joined) {
-    return JoinStores.padded(joined, now.shown(), now.resultTypes());
+    return joined.padded(now.shown(), now.resultTypes());
   }
 
   /** A new exchange input comes only between epochs. It costs the caches, which fill again. */

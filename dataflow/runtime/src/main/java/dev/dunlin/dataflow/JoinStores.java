@@ -148,18 +148,6 @@ final class JoinStores implements StoredRows {
     });
   }
 
-  /** Rows of some types, with these cells at their places and NULL at the others. */
-  static Batch padded(Batch rows, List<Integer> places, List<Type> types) {
-    if (places.size() == types.size()) {
-      return rows;
-    }
-    List<Column> columns = Batch.nulls(types, rows.size());
-    for (int column = 0; column < places.size(); column++) {
-      columns.set(places.get(column), rows.column(column));
-    }
-    return rows.withColumns(columns);
-  }
-
   @Override
   public Iterator<Batch> get(List<Column> keys, int size, long version) {
     return read(part -> Iterators.ofSteps(part.rows().at(version).cursor(keys, size)::advance));
@@ -208,10 +196,10 @@ final class JoinStores implements StoredRows {
   }
 
   private Batch asSideRows(Part part, Batch stored) {
-    return padded(
-        part.input().preaggregation().toStandIns(stored, part.input().omitted()),
-        part.places(),
-        types);
+    return part.input()
+        .preaggregation()
+        .toStandIns(stored, part.input().omitted())
+        .padded(part.places(), types);
   }
 
   private Iterator<Batch> read(Function<Part, Iterator<Batch>> reader) {

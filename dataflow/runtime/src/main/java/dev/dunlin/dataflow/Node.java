@@ -222,7 +222,7 @@ final class Node {
           taps.values().stream()
               .collect(
                   Collectors.groupingBy(
-                      tap -> List.of(tap.start(), tap.retiring()),
+                      tap -> List.of(tap.start(), tap.retiring(), tap.ownCursor()),
                       LinkedHashMap::new,
                       Collectors.toList()))
               .values()

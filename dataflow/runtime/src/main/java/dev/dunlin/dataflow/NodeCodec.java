@@ -25,6 +25,9 @@ import java.util.TreeSet;
  * reader makes each of them once.
  */
 final class NodeCodec {
+  /** In the place of the boolean that says whether a tap is retiring. */
+  private static final byte TAP_WITH_CURSOR = 2;
+
   private static final byte WHOLE_JOIN_SIDE = 1;
   private static final byte ROWS = 2;
   private static final byte PARTIALS = 3;
@@ -52,13 +55,26 @@ final class NodeCodec {
     for (Node node : nodes.values()) {
       out.writeInt(node.viewCount())
           .writeInts(node.edges().values().stream().map(Edge::number).toList())
-          .writeList(
-              node.taps().values(),
-              (tap, to) ->
-                  to.writeInt(tap.edge().number())
-                      .writeLong(tap.start())
-                      .writeBoolean(tap.retiring()));
+          .writeList(node.taps().values(), NodeCodec::writeTap);
     }
+  }
+
+  private static void writeTap(Tap tap, WireWriter out) {
+    out.writeInt(tap.edge().number()).writeLong(tap.start());
+    if (tap.ownCursor() == 0) {
+      out.writeBoolean(tap.retiring());
+    } else {
+      out.writeByte(TAP_WITH_CURSOR).writeLong(tap.ownCursor());
+    }
+  }
+
+  private Tap readTap(WireReader in) {
+    Edge edge = connected(in);
+    long start = in.readLong();
+    byte kind = in.readByte();
+    return kind == TAP_WITH_CURSOR
+        ? new Tap(edge, start, false, in.readLong())
+        : new Tap(edge, start, kind != 0);
   }
 
   IntTrie<Node> read(WireReader in) {
@@ -68,8 +84,7 @@ final class NodeCodec {
       for (Edge edge : in.readList(this::connected)) {
         node = node.with(edge);
       }
-      for (Tap tap :
-          in.readList(from -> new Tap(connected(from), from.readLong(), from.readBoolean()))) {
+      for (Tap tap : in.readList(this::readTap)) {
         node = node.with(tap);
       }
       nodes = nodes.with(operator.number(), node);

@@ -148,7 +148,12 @@ interface OperatorInstance {
 
     @Override
     public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-      shard.scanTable(table, epoch, arc, rows);
+      throw new UnsupportedOperationException("a table is read only for what its feeds demand");
+    }
+
+    /** It may leave out the rows and columns that are not demanded. */
+    void snapshot(long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows) {
+      shard.scanTable(table, epoch, arc, demand, rows);
       if (changed != null) {
         rows.accept(arc.select(changed, key).negate());
       }

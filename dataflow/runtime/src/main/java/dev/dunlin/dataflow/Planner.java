@@ -100,6 +100,9 @@ public interface Planner {
    */
   void moveCursor(int operator, long to);
 
+  /** The same for some feeds of a table's scan, which go ahead of its others, or have. */
+  void moveFeeds(int operator, List<Integer> feeds, long to);
+
   /**
    * Takes a join on to its next {@link JoinLayout}, or splits an aggregate's values a step further,
    * if it is at rest and has such a step.

@@ -1,17 +1,115 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.Hashing;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.normal.Step;
+import dev.dunlin.expr.Expr;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * A pass over one operator's rows, which all the builds that read them share.
+ * A pass over one operator's rows. The builds that read them share one, but for the cheap builds of
+ * a table, which go ahead in one of their own.
  *
  * @param cursor how far it has got, in which {@link #TURN} is all rows once
  * @param end where the last of its builds will have all rows
  * @param tables those that its rows come from
  * @param amplified whether its rows come from or go to a join that can multiply them
+ * @param ofTable present if the operator is a table
  */
-public record Scan(int operator, long cursor, long end, Set<RelationId> tables, boolean amplified) {
+public record Scan(
+    int operator,
+    long cursor,
+    long end,
+    Set<RelationId> tables,
+    boolean amplified,
+    Optional<OfTable> ofTable) {
   public static final long TURN = Arc.TURN;
+
+  /** Past this many, it is not worth finding out which feeds are cheap. */
+  private static final int SEPARABLE_FEEDS_MAX = 64;
+
+  /**
+   * What the builds want of a table.
+   *
+   * @param tag the same on all nodes, and another once a build has joined or left the scan
+   * @param ownFeeds those that have gone ahead. Empty if the cursor is the operator's
+   * @param separable by their numbers, what the feeds that may go ahead demand of a row
+   */
+  public record OfTable(
+      RelationId table,
+      ScanDemand demand,
+      long tag,
+      List<Integer> ownFeeds,
+      Map<Integer, Expr> separable) {}
+
+  /** Those of {@link OfTable}, by which an order names the scan. */
+  public List<Integer> ownFeeds() {
+    return ofTable.map(OfTable::ownFeeds).orElse(List.of());
+  }
+
+  /** Of an operator that has taps. The one with the operator's cursor comes first. */
+  static List<Scan> of(Node source, SharedPlan plan) {
+    long shared = plan.fills().cursorOf(source.operator().number());
+    List<Scan> scans = new ArrayList<>();
+    source.taps().values().stream()
+        .collect(
+            Collectors.groupingBy(tap -> tap.cursorAt(shared), TreeMap::new, Collectors.toList()))
+        .forEach((cursor, taps) -> {
+          boolean amplified =
+              plan.downstream(taps.stream().map(tap -> tap.edge().target()).toList()).stream()
+                  .anyMatch(target -> plan.nodes().get(target).operator().lineage().amplified());
+          scans.add(
+              new Scan(
+                  source.operator().number(),
+                  cursor,
+                  taps.stream().mapToLong(Tap::end).max().orElseThrow(),
+                  source.operator().lineage().tables(),
+                  amplified,
+                  source.operator().step() instanceof Step.Table table
+                      ? Optional.of(ofTable(table, taps, shared, plan))
+                      : Optional.empty()));
+        });
+    return scans;
+  }
+
+  private static OfTable ofTable(Step.Table table, List<Tap> taps, long shared, SharedPlan plan) {
+    List<Edge> feeds = taps.stream().map(Tap::edge).toList();
+    List<Integer> numbers = feeds.stream().map(Edge::number).toList();
+    boolean isShared = taps.getFirst().cursorAt(shared) == shared;
+    Map<Integer, Expr> separable = new TreeMap<>();
+    if (isShared && taps.size() > 1 && taps.size() <= SEPARABLE_FEEDS_MAX) {
+      for (Tap tap : taps) {
+        if (mayGoAhead(tap, shared, plan)) {
+          separable.put(tap.edge().number(), ScanDemand.of(List.of(tap.edge())).condition());
+        }
+      }
+    }
+    return new OfTable(
+        table.scan().relation(),
+        ScanDemand.of(feeds),
+        numbers.stream()
+            .mapToLong(number -> number)
+            .reduce(Hashing.combine(0, isShared ? 1 : 2), Hashing::combine),
+        isShared ? List.of() : numbers,
+        separable);
+  }
+
+  /**
+   * The feeds of a live operator's move must keep in step, so that each row is retracted on the old
+   * path as it is sent on the new one. A join's feeds may come to be in such a move.
+   */
+  private static boolean mayGoAhead(Tap tap, long shared, SharedPlan plan) {
+    int target = tap.edge().target();
+    return !tap.retiring()
+        && tap.start() <= shared
+        && plan.fills().unready().contains(target)
+        && !(plan.nodes().get(target).operator().step() instanceof Step.Join);
+  }
 }

@@ -67,9 +67,10 @@ public interface ShardFlow {
 
     /**
      * This shard's rows of a table whose keys hash onto an arc, as they were at the end of an epoch
-     * that is not finished yet.
+     * that is not finished yet. It need give only what is demanded, and a row may come with its
+     * retraction.
      */
-    void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows);
+    void scanTable(RelationId table, long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows);
 
     /** The rows that a table's horizon has passed in an open epoch. */
     default Steps expiredRows(RelationId table, long epoch) {

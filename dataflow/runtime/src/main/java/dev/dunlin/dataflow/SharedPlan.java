@@ -54,7 +54,9 @@ record SharedPlan(
         Tap tap = source.taps().find(edge.number());
         leastDone.merge(
             Cursors.revisesMuch(source.operator().step(), target.step()),
-            tap == null ? Arc.TURN : Math.max(0, fills.cursorOf(edge.source()) - tap.start()),
+            tap == null
+                ? Arc.TURN
+                : Math.max(0, tap.cursorAt(fills.cursorOf(edge.source())) - tap.start()),
             Math::min);
         unvisited.add(edge.source());
       }
@@ -115,22 +117,12 @@ record SharedPlan(
 
   @Override
   public List<Scan> scans() {
-    List<Scan> scans = new ArrayList<>();
-    fills
-        .cursors()
-        .forEach((number, cursor) -> {
-          if (fills.unready().contains(number) || JoinInputs.holdsBackScan(nodes.get(number))) {
-            return;
-          }
-          Node source = nodes.get(number);
-          List<Tap> taps = source.taps().values();
-          boolean amplified =
-              downstream(taps.stream().map(tap -> tap.edge().target()).toList()).stream()
-                  .anyMatch(target -> nodes.get(target).operator().lineage().amplified());
-          long end = taps.stream().mapToLong(Tap::end).max().orElseThrow();
-          scans.add(new Scan(number, cursor, end, source.operator().lineage().tables(), amplified));
-        });
-    return scans;
+    return fills.cursors().keySet().stream()
+        .filter(number -> !fills.unready().contains(number))
+        .map(nodes::get)
+        .filter(source -> !JoinInputs.holdsBackScan(source))
+        .flatMap(source -> Scan.of(source, this).stream())
+        .toList();
   }
 
   @Override

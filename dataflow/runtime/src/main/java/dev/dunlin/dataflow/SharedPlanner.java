@@ -350,6 +350,12 @@ public final class SharedPlanner implements Planner {
   }
 
   @Override
+  public void moveFeeds(int operator, List<Integer> feeds, long to) {
+    graph.moveFeeds(operator, feeds, to);
+    plan = null;
+  }
+
+  @Override
   public void spread(int operator) {
     Spreading.of(operator, graph.nodes())
         .filter(Spreading::canSpread)

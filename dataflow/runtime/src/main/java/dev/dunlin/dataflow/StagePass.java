@@ -303,6 +303,13 @@ final class StagePass {
                     holder.readPartitions(holder.storesAt(epoch.number - 1), slice.arc()),
                     Step.concat(slice.gaining(), slice.losing()),
                     counted(out)));
+      } else if (operator.operatorInstance instanceof OperatorInstance.Table table) {
+        ScanDemand demand = ScanDemand.of(Step.concat(slice.gaining(), slice.losing()));
+        var _ =
+            own(() -> {
+              table.snapshot(epoch.number, slice.arc(), demand, counted(out));
+              return false;
+            });
       } else {
         snapshot(operator, slice.arc(), out);
       }

@@ -69,6 +69,7 @@ final class CheckedRun implements FakeCluster.Observer {
   private Map<RelationId, TableHorizon> horizons = Map.of();
   private boolean lagsByWindows;
   private boolean slow;
+  private boolean splitsScans = true;
   private boolean followsAll;
   private boolean finishing;
   private long oldest;
@@ -258,11 +259,33 @@ final class CheckedRun implements FakeCluster.Observer {
     List.copyOf(retiring).forEach(this::retireIfReady);
     for (Scan scan : plan().scans()) {
       if (!slow || finishing) {
-        tell(each -> each.moveCursor(scan.operator(), scan.end()));
+        move(scan, scan.ownFeeds(), scan.end());
       } else if (random.nextBoolean()) {
         long to = scan.cursor() + random.nextLong(Scan.TURN / 2);
-        tell(each -> each.moveCursor(scan.operator(), to));
+        move(scan, scan.ownFeeds(), to);
+        // Some feeds go ahead. It draws nothing, so that the seeds keep their histories.
+        List<Integer> leaving =
+            scan.ofTable().stream()
+                .flatMap(of -> of.separable().keySet().stream())
+                .filter(feed -> (feed + to) % 3 == 0)
+                .toList();
+        if (splitsScans && !leaving.isEmpty()) {
+          move(scan, leaving, to + to % (Scan.TURN / 2));
+        }
       }
+    }
+  }
+
+  /** No feed will be told to go ahead. */
+  void keepScansWhole() {
+    splitsScans = false;
+  }
+
+  private void move(Scan scan, List<Integer> feeds, long to) {
+    if (feeds.isEmpty()) {
+      tell(each -> each.moveCursor(scan.operator(), to));
+    } else {
+      tell(each -> each.moveFeeds(scan.operator(), feeds, to));
     }
   }
 

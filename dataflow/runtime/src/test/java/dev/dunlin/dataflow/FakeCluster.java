@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Buckets;
+import dev.dunlin.core.Column;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.Type;
+import dev.dunlin.expr.Evaluator;
 import dev.dunlin.operators.state.Steps;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
@@ -369,7 +373,21 @@ final class FakeCluster {
     }
 
     @Override
-    public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {
+    public void scanTable(
+        RelationId table, long at, Arc arc, ScanDemand demand, Consumer<Batch> out) {
+      // It gives no more than it must.
+      Consumer<Batch> rows =
+          all -> {
+            List<Column> columns = new ArrayList<>();
+            for (int place = 0; place < all.width(); place++) {
+              Type type = all.column(place) instanceof LongColumn ? Type.BIGINT : Type.TEXT;
+              columns.add(
+                  demand.columns().get(place)
+                      ? all.column(place)
+                      : Batch.nulls(List.of(type), all.size()).getFirst());
+            }
+            out.accept(Evaluator.compile(demand.condition()).filter(all.withColumns(columns)));
+          };
       assertThat(at).isGreaterThan(finished);
       List<Batch> changes =
           new ArrayList<>(

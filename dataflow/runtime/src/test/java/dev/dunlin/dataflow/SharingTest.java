@@ -247,6 +247,7 @@ class SharingTest {
 
   @Test
   void buildsThatOverlapShareOneScan() {
+    run.keepScansWhole();
     run.buildSlowly(RandomPlans.TABLES.getFirst());
     run.change(RandomPlans.TABLES.getFirst(), data.revise(RandomPlans.TABLES.getFirst(), 99, 99));
     run.epoch();

@@ -246,7 +246,7 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
-  public List<String> accessPaths(Query query) {
+  public List<List<String>> accessPaths(Query query) {
     return adminPart().accessPaths(query);
   }
 

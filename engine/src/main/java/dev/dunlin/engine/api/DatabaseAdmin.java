@@ -75,7 +75,7 @@ public interface DatabaseAdmin {
   List<String> explain(RelationId view);
 
   /** For each scan of a query in turn, whether a read would scan it, or look it up and how. */
-  List<String> accessPaths(Query query);
+  List<List<String>> accessPaths(Query query);
 
   NodeStatus status();
 

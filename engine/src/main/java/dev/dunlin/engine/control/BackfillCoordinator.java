@@ -9,17 +9,21 @@ import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
+import dev.dunlin.engine.machine.shard.ReadAheadReport;
 import dev.dunlin.engine.machine.shard.ShardAdmin.TableSizes;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -57,6 +61,7 @@ public final class BackfillCoordinator {
 
   private Set<Overrun> answered = Set.of();
   private ClusterTime time = ClusterTime.UNKNOWN;
+  private Map<Long, Long> readToByTag = Map.of();
   private int surveysOut;
   private long surveyed;
   private long surveyedAll;
@@ -105,8 +110,13 @@ public final class BackfillCoordinator {
     oldViews.abandon();
   }
 
-  /** To be called in each turn while the cluster is live. */
-  public void advance(ClusterTime heard) {
+  /**
+   * To be called in each turn while the cluster is live.
+   *
+   * @param readTo by a scan's tag, how far all shards have read ahead
+   */
+  public void advance(ClusterTime heard, Map<Long, Long> readTo) {
+    readToByTag = readTo;
     time = heard;
     advance();
   }
@@ -247,8 +257,25 @@ public final class BackfillCoordinator {
         && resourcePressure.hasDiskForSteps()
         && backfillPacer.mayStep(resourcePressure.isAnyTight())) {
       backfillPacer.weigh(surveys.stream().map(Survey::lastStep).toList());
-      backfillPacer.step(plan.scans(), sizes.rows()).forEach(log);
+      backfillPacer.step(plan.scans(), sizes.rows(), readAhead()).forEach(log);
     }
     advance();
+  }
+
+  /** By tag, what the slowest shard has read, with the first shard's count of rows. */
+  private Map<Long, ReadAheadReport> readAhead() {
+    Map<Long, ReadAheadReport> all = new HashMap<>();
+    boolean hasOwnCursors =
+        localShards.catalogHistory().epochCatalog().catalog().level().isAtLeast(Level.V9);
+    for (ReadAheadReport own : localShards.ownedWorkers().getFirst().readAhead()) {
+      all.put(
+          own.tag(),
+          new ReadAheadReport(
+              own.tag(),
+              readToByTag.getOrDefault(own.tag(), 0L),
+              own.wantedRows(),
+              hasOwnCursors ? own.cheapFeeds() : List.of()));
+    }
+    return all;
   }
 }

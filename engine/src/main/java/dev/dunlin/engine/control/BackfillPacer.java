@@ -6,11 +6,17 @@ import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Scan;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
+import dev.dunlin.engine.machine.shard.ReadAheadReport;
+import dev.dunlin.engine.machine.shard.StepAllowance;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +25,16 @@ import org.jspecify.annotations.Nullable;
  * epoch has one, and fewer when epochs queue up. A step doubles while its epoch takes little longer
  * than the one before it, and halves when it takes much longer. It also stays so small that its
  * rows take a fraction of what a pass may hold.
+ *
+ * <p>Where all shards have read a table ahead, a step counts only the rows that its builds want. So
+ * a selective build goes as fast as the slowest shard reads, in a few steps.
  */
 final class BackfillPacer {
-  private static final long EXTRA_MILLIS_MIN = 25;
-  private static final long EXTRA_MILLIS_MAX = 100;
-
-  /** A step may make its epoch longer by this share of an ordinary one, within those limits. */
-  private static final double EXTRA_SHARE = 0.25;
-
   private static final double SCALE_MIN = 1.0 / 4;
-  private static final double SCALE_MAX = 16;
+  private static final double SCALE_MAX = 512;
+
+  /** A scan that is read ahead may read this much in a step's epoch, however few rows it wants. */
+  private static final double UNREAD_SCALE = 16;
 
   /** Nothing says beforehand what a view's expressions cost, so its first step is a small one. */
   private static final double FIRST_SCALE = 1.0 / 16;
@@ -75,6 +81,9 @@ final class BackfillPacer {
   private long closed;
   private long finished;
   private double ordinaryMillis;
+
+  private long lastClosedAtMillis;
+  private Set<Long> readAheadTags = Set.of();
   private double scale = 1;
 
   /** A further bound on the scans of joins that multiply, which need not slow down the others. */
@@ -128,7 +137,9 @@ final class BackfillPacer {
       closedAtMillis.add(clock.nowMillis());
     }
     while (finished < finishedNow) {
-      judge(++finished, clock.nowMillis() - closedAtMillis.removeFirst());
+      long atMillis = closedAtMillis.removeFirst();
+      judge(++finished, clock.nowMillis() - atMillis, atMillis - lastClosedAtMillis);
+      lastClosedAtMillis = atMillis;
     }
   }
 
@@ -165,8 +176,19 @@ final class BackfillPacer {
         });
   }
 
-  /** The next step. {@code tableRows} are those of one shard. */
-  List<BuildOrder.Move> step(List<Scan> all, Map<RelationId, Long> tableRows) {
+  /**
+   * The next step.
+   *
+   * @param tableRows those of one shard
+   * @param readAhead by a scan's tag, how far the slowest shard has read
+   */
+  List<BuildOrder.Move> step(
+      List<Scan> all, Map<RelationId, Long> tableRows, Map<Long, ReadAheadReport> readAhead) {
+    if (!readAhead.keySet().containsAll(readAheadTags)) {
+      // The scale has counted wanted rows, and is about to count all.
+      scale = Math.min(scale, UNREAD_SCALE);
+    }
+    readAheadTags = Set.copyOf(readAhead.keySet());
     List<Scan> scans =
         floods > 0
             ? all.stream().min(Comparator.comparingLong(scan -> rowsOf(scan, tableRows))).stream()
@@ -198,9 +220,10 @@ final class BackfillPacer {
     }
     scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
     scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
-    ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end));
+    ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end, Math::max));
     lastRows = 0;
-    unapplied = scans.stream().map(scan -> move(scan, rowsOf(scan, tableRows))).toList();
+    unapplied = moves(scans, tableRows, floods == 0 ? readAhead : Map.of());
+
     if (scans.isEmpty()) {
       scale = 1;
       rowsMax = Double.POSITIVE_INFINITY;
@@ -217,18 +240,56 @@ final class BackfillPacer {
         .reduce(1, Math::max);
   }
 
-  private BuildOrder.Move move(Scan scan, long rows) {
-    double share =
+  /**
+   * An operator's shared scan comes before those that have gone ahead, and never overtakes them.
+   */
+  private List<BuildOrder.Move> moves(
+      List<Scan> scans, Map<RelationId, Long> tableRows, Map<Long, ReadAheadReport> readAhead) {
+    List<BuildOrder.Move> moves = new ArrayList<>();
+    Map<Integer, Long> sharedCursors = new HashMap<>();
+    for (Scan scan : scans) {
+      Optional<ReadAheadReport> ahead = scan.ofTable().map(of -> readAhead.get(of.tag()));
+      long to = nextCursor(scan, rowsOf(scan, tableRows), ahead);
+      if (scan.ownFeeds().isEmpty()) {
+        sharedCursors.put(scan.operator(), to);
+        moves.add(new BuildOrder.Move(scan.operator(), to));
+        ahead
+            .map(ReadAheadReport::cheapFeeds)
+            .filter(feeds -> !feeds.isEmpty())
+            .ifPresent(feeds -> moves.add(new BuildOrder.Move(scan.operator(), to + 1, feeds)));
+      } else {
+        long least = sharedCursors.getOrDefault(scan.operator(), 0L) + 1;
+        moves.add(new BuildOrder.Move(scan.operator(), Math.max(to, least), scan.ownFeeds()));
+      }
+    }
+    return moves;
+  }
+
+  private long nextCursor(Scan scan, long rows, Optional<ReadAheadReport> ahead) {
+    double wanted =
+        Math.min((double) rows, ahead.map(ReadAheadReport::wantedRows).orElse((double) rows));
+    double allowed =
         Math.min(
-            rowsMax / (double) rows,
-            settings.slices() > 1
-                ? 1.0 / settings.slices()
-                : (scan.amplified() ? Math.min(scale, amplifiedScale) : scale)
-                    * (double) settings.sliceRows()
-                    / (double) rows);
-    lastRows = Math.max(lastRows, Math.min(share, 1) * (double) rows);
+            rowsMax,
+            (scan.amplified() ? Math.min(scale, amplifiedScale) : scale)
+                * (double) settings.sliceRows());
+    double share =
+        settings.slices() > 1
+            ? Math.min(rowsMax / wanted, 1.0 / settings.slices())
+            : allowed / wanted;
+
+    if (ahead.isPresent() && settings.slices() <= 1) {
+      // The more of its rows are wanted, the less does reading them add to applying them.
+      double unreadRows =
+          Math.max(
+              Math.min(allowed, UNREAD_SCALE * (double) settings.sliceRows()),
+              allowed * wanted / (double) rows);
+      double readShare = (double) (ahead.get().readTo() - scan.cursor()) / Scan.TURN;
+      share = Math.min(share, Math.max(readShare, unreadRows / (double) rows));
+    }
+    lastRows = Math.max(lastRows, Math.min(share, 1) * wanted);
     long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
-    return new BuildOrder.Move(scan.operator(), Math.min(scan.end(), scan.cursor() + length));
+    return Math.min(scan.end(), scan.cursor() + length);
   }
 
   @SuppressWarnings("ReferenceEquality") // A plan is the same object until it changes.
@@ -240,15 +301,18 @@ final class BackfillPacer {
 
   private boolean awaitsMove(Scan scan) {
     return unapplied.stream()
-        .anyMatch(move -> move.operator() == scan.operator() && move.cursor() > scan.cursor());
+        .anyMatch(move ->
+            move.operator() == scan.operator()
+                && move.feeds().equals(scan.ownFeeds())
+                && move.cursor() > scan.cursor());
   }
 
-  private void judge(long epoch, long millis) {
+  private void judge(long epoch, long millis, long millisOpen) {
     if (epoch == stepEpoch - 1) {
       ordinaryMillis = ordinaryMillis == 0 ? millis : (ordinaryMillis + millis) / 2;
     } else if (epoch == stepEpoch) {
-      double extraMax =
-          Math.clamp(EXTRA_SHARE * ordinaryMillis, EXTRA_MILLIS_MIN, EXTRA_MILLIS_MAX);
+      double extraMax = StepAllowance.millis((double) millisOpen, ordinaryMillis);
+
       double extra = millis - ordinaryMillis;
 
       scale = adjusted(scale, extra / extraMax);
@@ -259,7 +323,7 @@ final class BackfillPacer {
 
   /** {@code cost} is the time that a step has added, as a share of what it may add. */
   private static double adjusted(double scale, double cost) {
-    double growth = scale < SCALE_MIN && cost <= 0.25 ? 4 : 2;
+    double growth = cost <= 0.25 ? 4 : 2;
     return scale * (cost <= 1 ? growth : cost <= 2 ? 1 : 0.5);
   }
 }

@@ -19,8 +19,8 @@ import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
-import dev.dunlin.engine.lookup.AccessPath;
 import dev.dunlin.engine.lookup.LiveIndexes;
+import dev.dunlin.engine.lookup.ScanText;
 import dev.dunlin.engine.machine.catalog.Authorship;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.VersionClock;
@@ -115,7 +115,7 @@ final class AdminGateway implements DatabaseAdmin {
 
   @Override
   public List<ViewState> viewStates() {
-    return ViewStates.of(state.epochCatalog());
+    return ViewStates.of(state.epochCatalog(), state.buildForecasts);
   }
 
   @Override
@@ -143,9 +143,8 @@ final class AdminGateway implements DatabaseAdmin {
   }
 
   @Override
-  public List<String> accessPaths(Query query) {
-    return new LiveIndexes()
-        .paths(query, state.epochCatalog()).stream().map(AccessPath::describe).toList();
+  public List<List<String>> accessPaths(Query query) {
+    return ScanText.of(query, new LiveIndexes().paths(query, state.epochCatalog()));
   }
 
   @Override

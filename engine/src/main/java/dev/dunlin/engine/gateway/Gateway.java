@@ -347,6 +347,8 @@ public final class Gateway extends CompositeDatabase {
         // First, so that no client thread sees a new retention with the old one's horizon.
         context.horizons = cluster.epochCatalog().horizons();
         state.rules = cluster.epochCatalog();
+        state.buildForecasts.observe(
+            context.nowMillis(), () -> ViewStates.progress(cluster.epochCatalog()));
       }
       feeds.rulesChanged(controlRecords, version);
     }

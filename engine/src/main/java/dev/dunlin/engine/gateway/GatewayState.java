@@ -29,6 +29,8 @@ final class GatewayState {
   /** How often it has stopped being either, and so may have missed definitions. */
   final AtomicLong gapCount = new AtomicLong();
 
+  final BuildForecasts buildForecasts = new BuildForecasts();
+
   volatile NodeStatus standing = NO_MEMBER;
   volatile boolean live;
   volatile boolean isShortOfRoom;

@@ -14,8 +14,10 @@ import dev.dunlin.plan.Rels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -24,7 +26,16 @@ import java.util.Set;
 final class ViewStates {
   private ViewStates() {}
 
-  static List<ViewState> of(EpochCatalog epochCatalog) {
+  /** Of the views that are being built. */
+  static Map<RelationId, Double> progress(EpochCatalog epochCatalog) {
+    Map<RelationId, Double> all = new HashMap<>();
+    for (ViewChange change : epochCatalog.building()) {
+      change.views().forEach(view -> all.put(view.id(), epochCatalog.plan().progress(view.id())));
+    }
+    return all;
+  }
+
+  static List<ViewState> of(EpochCatalog epochCatalog, BuildForecasts forecasts) {
     List<ViewState> states = new ArrayList<>();
     for (Relation relation : epochCatalog.catalog().relations()) {
       Suspension suspension = epochCatalog.plan().suspension(relation.id()).orElse(null);
@@ -42,13 +53,14 @@ final class ViewStates {
     }
     for (ViewChange change : epochCatalog.building()) {
       for (Relation.View view : change.views()) {
-        states.add(new ViewState.Building(view, epochCatalog.plan().progress(view.id())));
+        double progress = epochCatalog.plan().progress(view.id());
+        states.add(new ViewState.Building(view, progress, forecasts.timeLeft(view.id(), progress)));
       }
     }
     for (Relation.View next : epochCatalog.postponed().values()) {
       if (epochCatalog.catalog().find(next.name()).orElse(null) instanceof Relation.View last
           && epochCatalog.building().stream().noneMatch(change -> change.replaces(last.id()))) {
-        states.add(new ViewState.Building(next.succeeding(last), 0));
+        states.add(new ViewState.Building(next.succeeding(last), 0, Optional.empty()));
       }
     }
     return states;

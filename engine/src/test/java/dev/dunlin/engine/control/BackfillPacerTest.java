@@ -10,6 +10,7 @@ import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.dataflow.Survey;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,10 +53,12 @@ class BackfillPacerTest implements Loop {
   /** Gives the rows that the step takes. */
   private long step(boolean isJoined) {
     end = isJoined ? cursor + Scan.TURN : end;
-    Scan scan = new Scan(0, cursor, end, Set.of(TABLE), false);
+    Scan scan = new Scan(0, cursor, end, Set.of(TABLE), false, Optional.empty());
     List<Scan> scans =
-        hasAmplifiedScan ? List.of(scan, new Scan(1, 0, end, Set.of(TABLE), true)) : List.of(scan);
-    cursor = pacer.step(scans, Map.of(TABLE, ROWS)).getFirst().cursor();
+        hasAmplifiedScan
+            ? List.of(scan, new Scan(1, 0, end, Set.of(TABLE), true, Optional.empty()))
+            : List.of(scan);
+    cursor = pacer.step(scans, Map.of(TABLE, ROWS), Map.of()).getFirst().cursor();
     epoch += 2;
     pacer.observe(NO_SCANS, epoch, epoch - 1);
     pacer.observe(NO_SCANS, epoch + 1, epoch);

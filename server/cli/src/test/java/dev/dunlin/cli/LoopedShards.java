@@ -14,6 +14,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.RowCensus;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.dataflow.Survey;
@@ -266,7 +267,8 @@ final class LoopedShards {
     }
 
     @Override
-    public void scanTable(RelationId table, long at, Arc arc, Consumer<Batch> rows) {
+    public void scanTable(
+        RelationId table, long at, Arc arc, ScanDemand demand, Consumer<Batch> rows) {
       if (tables.containsKey(table)) {
         rows.accept(arc.select(Folding.consolidate(Batch.concat(tables.get(table))), List.of(0)));
       }

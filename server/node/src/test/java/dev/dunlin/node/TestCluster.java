@@ -1,9 +1,12 @@
 package dev.dunlin.node;
 
+import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.control.BuildSettings;
+import dev.dunlin.segment.MergePolicy;
+import dev.dunlin.segment.SegmentSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -50,6 +53,7 @@ public final class TestCluster implements AutoCloseable {
 
   private Optional<Path> credentials = Optional.empty();
   private Lifetimes lifetimes = Lifetimes.DEFAULT;
+  private CheckpointSettings checkpoints = CheckpointSettings.DEFAULT;
 
   private TestCluster(Path directory, int count, Layout layout, BuildSettings builds) {
     this(directory, PortReservation.pick(count), layout, builds);
@@ -88,6 +92,29 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster start(Path directory, int count, BuildSettings builds) {
     return found(
         new TestCluster(directory, count, new Layout(3, Layout.GRID_WIDTH_DEFAULT, false), builds));
+  }
+
+  /** Its blocks, memtables and builds' steps have only a few rows. */
+  public static TestCluster startWithTinySegments(Path directory, int count) {
+    BuildSettings usual = BuildSettings.DEFAULT;
+    CheckpointSettings files = CheckpointSettings.DEFAULT;
+    TestCluster cluster =
+        new TestCluster(
+            directory,
+            count,
+            new Layout(1, Layout.GRID_WIDTH_DEFAULT, false),
+            new BuildSettings(
+                SegmentSettings.TINY.stepRows(), 1, usual.hotLeadRows(), usual.copyRowsMax()));
+    cluster.checkpoints =
+        new CheckpointSettings(
+            files.pieceBytes(),
+            files.packedBytesMax(),
+            files.packBytes(),
+            files.historyBytesPerSecond(),
+            files.cutsKept(),
+            MergePolicy.TINY,
+            SegmentSettings.TINY);
+    return found(cluster);
   }
 
   public static TestCluster start(Path directory, int count, Layout layout) {
@@ -181,6 +208,7 @@ public final class TestCluster implements AutoCloseable {
         Settings.DEFAULT
             .withEpochMillis(5)
             .withCheckpointMillis(200)
+            .withCheckpoints(checkpoints)
             .withBuilds(builds)
             .withLifetimes(lifetimes));
   }

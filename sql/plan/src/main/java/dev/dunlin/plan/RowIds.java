@@ -135,6 +135,12 @@ public final class RowIds {
         : List.of(new Expr.Input(width - WIDTH, TYPE), new Expr.Input(width - 1, TYPE));
   }
 
+  /** Where a column of a scan is in the stored rows. */
+  public static int placeIn(Relation.Table stored, Rel.Scan scan, int column) {
+    int ownWidth = scan.types().size() - (scan.types().getLast().equals(TYPE) ? WIDTH : 0);
+    return column < ownWidth ? widthIn(stored) + column : column - ownWidth;
+  }
+
   /** Stored rows with the columns of a scan, which may be older than the table's last ones. */
   public static Batch asScanned(Batch rows, Relation.Table stored, Rel.Scan scan) {
     int ids = scan.types().getLast().equals(TYPE) ? WIDTH : 0;

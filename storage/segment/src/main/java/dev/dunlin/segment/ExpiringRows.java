@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * those that have been added since. So merges do not concern it.
  */
 final class ExpiringRows {
-  /** The one that the horizon is in, and the next. */
+  /** The one that the horizon is in, and the next. Only a step that reaches further gets more. */
   static final int STRETCHES_MAX = 2;
 
   /** A stretch is given up once it is this many times as large as was planned. */
@@ -102,7 +102,13 @@ final class ExpiringRows {
 
   /** Whether there is work to do before these times can be asked for. */
   boolean lacks(TimeRange times) {
-    return !covers(times) && (isReading() || hasRoom(times));
+    return !covers(times);
+  }
+
+  /** Whether these times may be longer than the second half of a stretch. */
+  boolean areLong(TimeRange times) {
+    Stretch last = doneCount() == 0 ? null : stretches.get(doneCount() - 1);
+    return last == null || times.length() > (double) last.times.latest() - (double) last.halfway;
   }
 
   /**
@@ -133,7 +139,7 @@ final class ExpiringRows {
       return Optional.of(reading(last, last.pass));
     }
     if (last != null
-        && (!hasRoom(times)
+        && ((!hasRoom(times) && covers(times))
             || times.latest() < last.halfway
             || last.times.latest() == Long.MAX_VALUE)) {
       return Optional.empty();
@@ -211,9 +217,13 @@ final class ExpiringRows {
     return !stretches.isEmpty() && stretches.getLast().pass != null;
   }
 
+  private int doneCount() {
+    return stretches.size() - (isReading() ? 1 : 0);
+  }
+
   /** Whether the stretches that are not being read have all these times. */
   private boolean covers(TimeRange times) {
-    int doneCount = stretches.size() - (isReading() ? 1 : 0);
+    int doneCount = doneCount();
     return doneCount > 0
         && stretches.getFirst().times.earliest() <= times.earliest()
         && times.latest() <= stretches.get(doneCount - 1).times.latest();

@@ -78,6 +78,11 @@ public final class ExpiryReadAhead {
     return isReading && lacksMuch();
   }
 
+  /** Whether a step could be longer than the next, and still fit in what one pass keeps. */
+  public boolean hasRoomForLongerSteps() {
+    return expected.stream().noneMatch(each -> each.rows().areLong(each.times()));
+  }
+
   /**
    * Has some more megabytes read, unless others still are. It goes on by itself only while the next
    * step lacks rows, so a call in each epoch spreads the work.
@@ -147,7 +152,7 @@ public final class ExpiryReadAhead {
   }
 
   private static boolean isNear(TimeRange stored, TimeRange next) {
-    double passLength = ((double) stored.latest() - (double) stored.earliest()) / PASSES;
+    double passLength = stored.length() / PASSES;
     return (double) stored.earliest() - passLength / 2 <= (double) next.latest();
   }
 

@@ -39,4 +39,9 @@ public record TimeRange(long earliest, long latest) {
     return Math.min(
         0.99, ((double) time - (double) earliest) / ((double) latest - (double) earliest + 1));
   }
+
+  /** It may not fit in a long. */
+  double length() {
+    return (double) latest - (double) earliest;
+  }
 }

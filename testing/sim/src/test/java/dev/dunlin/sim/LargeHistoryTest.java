@@ -6,6 +6,8 @@ import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.world.NodeProcess;
 import java.time.Instant;
@@ -69,6 +71,50 @@ class LargeHistoryTest {
     assertThat(answer.join().rows().row(0)).containsExactly(20_000L);
   }
 
+  /** Steps of 16 times the first would need over a hundred epochs. */
+  @Test
+  void aSelectiveBuildTakesFewEpochsAndNeedsNoShardToReadAhead() {
+    Payments slow = withLongEpochs();
+
+    long before = slow.database().status().version();
+    slow.view("few", "SELECT id FROM pay WHERE amount < 20");
+    assertThat(slow.database().status().version() - before).isLessThan(30);
+    assertThat(slow.count("SELECT * FROM few")).isEqualTo(20);
+
+    List<Runnable> waiting = slow.console.holdQueries(slow.console.cluster.processes().getLast());
+    CompletableFuture<?> others = slow.startView("others", "SELECT id FROM pay WHERE amount < 30");
+    assertThat(slow.console.scheduler.runUntil(others::isDone, 600 * Payments.SECOND)).isTrue();
+    assertThat(others).isCompleted();
+    assertThat(waiting).isNotEmpty();
+  }
+
+  @Test
+  void aCheapBuildGoesAheadOfACostlyOneAndOutlastsARestart() {
+    Payments slow = withLongEpochs();
+    CompletableFuture<?> costly =
+        slow.startView("sums", "SELECT id % 20000 AS k, sum(amount) FROM pay GROUP BY 1");
+    slow.view("few", "SELECT id FROM pay WHERE amount < 20");
+    assertThat(costly).isNotDone();
+    assertThat(((ViewState.Building) slow.database().viewStates().getFirst()).progress())
+        .isLessThan(0.5);
+
+    var _ = slow.startView("several", "SELECT id FROM pay WHERE amount < 900");
+    slow.console.awaitUntil(() ->
+        slow.database().viewStates().stream()
+            .anyMatch(state ->
+                state.view().name().equals("several")
+                    && ((ViewState.Building) state).progress() > 0.1));
+    slow.restartAll();
+    assertThat(
+            slow.console.scheduler.poll(
+                () -> slow.console.cluster.isHealthy() && slow.database().viewStates().isEmpty(),
+                900 * Payments.SECOND))
+        .isTrue();
+    assertThat(slow.count("SELECT * FROM few")).isEqualTo(20);
+    assertThat(slow.count("SELECT * FROM several")).isEqualTo(900);
+    assertThat(slow.count("SELECT * FROM sums")).isEqualTo(20_000);
+  }
+
   @Test
   void scansLetGoOfTheirFiles() {
     create("at TIMESTAMPTZ, seen TIMESTAMPTZ");
@@ -116,14 +162,23 @@ class LargeHistoryTest {
     assertThat(shop.count("SELECT 1 FROM by_memo WHERE n BETWEEN 71000 AND 72000")).isOne();
   }
 
+  /** Steps take at most 4,096 wanted rows of a shard's 15,000. */
+  private static Payments withLongEpochs() {
+    Payments slow =
+        new Payments(
+            Settings.DEFAULT
+                .withEpochMillis(500)
+                .withBuilds(new BuildSettings(8, 1, 16_384, 100_000)),
+            32 << 20);
+    slow.load(0, ROWS, id -> "(%d, 0, %d, '')".formatted(id, id));
+    slow.console.scheduler.runFor(5 * Payments.SECOND);
+    return slow;
+  }
+
   /** Each delta gets a file of its own, which goes once it is merged. */
   private static Settings withoutPacks() {
-    Settings usual = Settings.DEFAULT;
-    CheckpointSettings files = usual.checkpoints();
-    return new Settings(
-        usual.epochMillis(),
-        usual.checkpointMillis(),
-        usual.log(),
+    CheckpointSettings files = CheckpointSettings.DEFAULT;
+    return Settings.DEFAULT.withCheckpoints(
         new CheckpointSettings(
             files.pieceBytes(),
             0,
@@ -131,10 +186,7 @@ class LargeHistoryTest {
             files.historyBytesPerSecond(),
             files.cutsKept(),
             files.merges(),
-            files.segments()),
-        usual.builds(),
-        usual.catalogSnapshotBytesMin(),
-        usual.lifetimes());
+            files.segments()));
   }
 
   private void create(String times) {

@@ -556,7 +556,13 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   private CatalogVersion settle(CatalogVersion catalog, long version) {
     byTicket.values().forEach(change -> retryIfRanAway(change, catalog));
-    moves.forEach(move -> planner.moveCursor(move.operator(), move.cursor()));
+    for (BuildOrder.Move move : moves) {
+      if (move.feeds().isEmpty()) {
+        planner.moveCursor(move.operator(), move.cursor());
+      } else {
+        planner.moveFeeds(move.operator(), move.feeds(), move.cursor());
+      }
+    }
     moves.clear();
     Plan plan = planner.plan();
     CatalogVersion next = catalog;

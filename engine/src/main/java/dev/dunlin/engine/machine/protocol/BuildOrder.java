@@ -35,6 +35,7 @@ public sealed interface BuildOrder {
   byte FORGET_ROWS = 36;
   byte KEEP_ROWS = 37;
   byte REFUSE = 70;
+  byte MOVE_FEEDS = 92;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -42,8 +43,16 @@ public sealed interface BuildOrder {
   /** A table has too many rows for a new join to copy it to every shard. */
   record Uncopyable(RelationId table) implements BuildOrder {}
 
-  /** Moves the cursor of an operator's scan. */
-  record Move(int operator, long cursor) implements BuildOrder {}
+  /**
+   * Moves the cursor of an operator's scan.
+   *
+   * @param feeds if there are any, only these move, ahead of the others
+   */
+  record Move(int operator, long cursor, List<Integer> feeds) implements BuildOrder {
+    public Move(int operator, long cursor) {
+      this(operator, cursor, List.of());
+    }
+  }
 
   /** One that sends a live operator's input through other feeds. */
   sealed interface OfMove extends BuildOrder {
@@ -166,7 +175,13 @@ public sealed interface BuildOrder {
     switch (this) {
       case Large large -> out.writeByte(LARGE).writeInt(large.table().number());
       case Uncopyable large -> out.writeByte(UNCOPYABLE).writeInt(large.table().number());
-      case Move move -> out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
+      case Move move when move.feeds().isEmpty() ->
+          out.writeByte(MOVE).writeInt(move.operator()).writeLong(move.cursor());
+      case Move move ->
+          out.writeByte(MOVE_FEEDS)
+              .writeInt(move.operator())
+              .writeLong(move.cursor())
+              .writeInts(move.feeds());
       case Spread spread -> out.writeByte(SPREAD).writeInt(spread.operator());
       case Gather gather -> out.writeByte(GATHER).writeInt(gather.operator());
       case MovePrefilter move ->
@@ -210,6 +225,7 @@ public sealed interface BuildOrder {
       case LARGE -> new Large(new RelationId(in.readInt()));
       case UNCOPYABLE -> new Uncopyable(new RelationId(in.readInt()));
       case MOVE -> new Move(in.readInt(), in.readLong());
+      case MOVE_FEEDS -> new Move(in.readInt(), in.readLong(), in.readInts());
       case SPREAD -> new Spread(in.readInt());
       case GATHER -> new Gather(in.readInt());
       case THRESHOLD -> new MovePrefilter(in.readInt(), in.readEnum(PrefilterOrder.class));

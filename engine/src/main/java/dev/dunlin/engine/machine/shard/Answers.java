@@ -7,10 +7,10 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.dataflow.KeySamples;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SlicedScan;
 import dev.dunlin.engine.lookup.PlanningCost;
-import dev.dunlin.engine.lookup.TableScan;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.Lookup;
@@ -279,7 +279,7 @@ final class Answers {
     if (catalog.isTable(scan.relation())) {
       return pinned
           .computeIfAbsent(scan.relation(), table -> tables.pin(table, version))
-          .<LongRead.Slices>map(table -> table.slices(TableScan.of(fragment)))
+          .<LongRead.Slices>map(table -> table.slices(scan, ScanDemand.of(fragment)))
           .orElse(_ -> false);
     }
 

@@ -43,7 +43,10 @@ final class ExpiryPreparation {
       nextReview = epoch;
       return !readAhead.hasLongFiles();
     }
-    if (epoch >= nextReview || !rules.horizons().equals(reviewed)) {
+    // A drain catches up with what has been read, and its next step may grow past that at any time.
+    if (epoch >= nextReview
+        || !rules.horizons().equals(reviewed)
+        || tables.drainPace.hasBacklog()) {
       nextReview = epoch + REVIEW_EPOCHS;
       reviewed = rules.horizons();
       readAhead.review(
@@ -53,6 +56,7 @@ final class ExpiryPreparation {
             flow.expectExpiry(reviewed.forViews(), next, expectations);
           });
     }
+    tables.drainPace.setMayGrow(readAhead.hasRoomForLongerSteps());
     readAhead.advance(offload);
     return !readAhead.isBehind();
   }

@@ -90,6 +90,7 @@ final class HorizonPace {
    *
    * @param target where the clock would have the horizon
    * @param aheadMicros how far past that a new sample goes
+   * @param factor that of the {@link DrainPace}
    */
   ExpiryPlan.Step next(
       long epoch,
@@ -98,7 +99,8 @@ final class HorizonPace {
       long aheadMicros,
       TableRows rows,
       ExpiryPlan.Progress sizes,
-      long widestRowBytes) {
+      long widestRowBytes,
+      double factor) {
     long baseRows = Math.clamp(STEP_BYTES_MIN / Math.max(1, sizes.rowBytes()), 1, stepRowsMin);
     long tableBytes = sizes.rowCount() * sizes.rowBytes();
     TimeRange range =
@@ -124,9 +126,11 @@ final class HorizonPace {
       return new ExpiryPlan.Step(horizon, true, isCrowded);
     }
 
+    long moreSamples = (long) ((factor - 1) * (double) baseRows) / stride;
+    long moreBytes = (long) ((factor - 1) * STEP_BYTES_MIN);
     long limit =
         Math.min(
-            samples.timeAfter(horizon, stepSamples, stepBytes / stride),
+            samples.timeAfter(horizon, stepSamples + moreSamples, (stepBytes + moreBytes) / stride),
             wide.timeAfter(horizon, Long.MAX_VALUE, stepBytes));
     boolean isDue = samples.hasRowBetween(horizon, target) || wide.hasRowBetween(horizon, target);
     int crowd = samples.countAt(horizon);

@@ -11,7 +11,9 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.KeySamples;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.engine.api.SinkTraces;
@@ -118,6 +120,7 @@ public final class ShardWorker {
   private final CatchUp catchUp;
   private final Chores chores;
   private final ExpiryPreparation expiryPreparation;
+  private final BuildPreparation buildPreparation;
   private final Footprint footprint;
   private final KeySamples samples = new KeySamples();
   private final Questions questions;
@@ -178,6 +181,7 @@ public final class ShardWorker {
     history = new ChangeHistory(shard.id(), state);
     outputs = new Outputs(history);
     admin = new ShardAdmin(shard, turns, tables, flow, switches, outputs, caches);
+    buildPreparation = new BuildPreparation(tables, turns, admin::passBytesMax);
     Answers answers =
         new Answers(shard, tables, flow, history, samples, footprint, admin::passBytesMax);
     questions = new Questions(shard.id(), answers, turns, this::reply, this::rulesIfReadable);
@@ -322,6 +326,11 @@ public final class ShardWorker {
     turns.submit(() -> {
       tables.enter(epoch, epochCatalog);
       tableWrites.commit(winners, epoch, epochCatalog.catalog());
+      EpochCatalog before = rulesOfOpenEpochs.getOrDefault(epoch - 1, finishedRules);
+      tables.drainPace.closed(
+          MeterHost.current().elapsedNanos(),
+          footprint.handledBytes(),
+          before != null && !before.horizons().times().equals(epochCatalog.horizons().times()));
       rulesOfOpenEpochs.put(epoch, epochCatalog);
       enterNextEpoch(epoch);
       if (isCut) {
@@ -333,6 +342,7 @@ public final class ShardWorker {
           epoch,
           epochCatalog.catalog(),
           next -> expiryPreparation.isReadyFor(next, epoch, finished, epochCatalog));
+      buildPreparation.follow(epochCatalog.plan(), epoch, finished);
       openEpoch = epoch + 1;
       changes.forEach((table, rows) ->
           outputs.add(
@@ -388,6 +398,11 @@ public final class ShardWorker {
       state.forgetBefore(Math.min(questions.forgetBefore(readable), finished));
       footprint.weighIfDue();
     });
+  }
+
+  /** How far it has read ahead for builds. It queues nothing. */
+  public List<ReadAheadReport> readAhead() {
+    return buildPreparation.reports();
   }
 
   public Footprint footprint() {
@@ -518,6 +533,8 @@ public final class ShardWorker {
         footprint.weighState();
       }
       finishedRules = epochCatalog;
+      tables.drainPace.finished(
+          MeterHost.current().elapsedNanos(), footprint.handledBytes(), admin.passBytesMax());
       questions.finished(finished, epochCatalog);
       tables.removeDropped(finished, epochCatalog.catalog());
       if (history.finished(finished)) {
@@ -588,8 +605,10 @@ public final class ShardWorker {
     }
 
     @Override
-    public void scanTable(RelationId table, long epoch, Arc arc, Consumer<Batch> rows) {
-      tables.scan(table, epoch, rulesOf(epoch).catalog(), arc, rows);
+    public void scanTable(
+        RelationId table, long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows) {
+      tables.scan(table, epoch, rulesOf(epoch).catalog(), arc, demand, rows);
+      buildPreparation.handedOut(table, epoch);
     }
 
     @Override

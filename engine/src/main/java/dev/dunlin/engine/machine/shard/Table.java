@@ -7,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Type;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.engine.machine.catalog.Horizons;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Command;
@@ -41,6 +42,9 @@ final class Table {
   /** A sample of the times that expire next reaches this part of the retention ahead. */
   private static final int SAMPLED_PART = 32;
 
+  /** A build reads a table ahead only if a scan of it takes more steps than this. */
+  private static final int READ_AHEAD_STEPS_MIN = 4;
+
   private static final long NOT_DRAINING = Long.MAX_VALUE;
 
   /** The stage that asks for the rows of a step may be this many steps behind. */
@@ -52,6 +56,7 @@ final class Table {
   private final List<Batch> openChanges = new ArrayList<>();
   private Relation.Table definition;
   private TableRows rows;
+  private TableBuilds builds;
   private KnownRows noTombstones;
   private Level level;
 
@@ -83,6 +88,7 @@ final class Table {
     horizon = state.newHorizon();
     definition = RowIds.stored(declared);
     rows = new TableRows(definition, horizon);
+    builds = new TableBuilds(definition, rows, settings.stepRows());
     widestRow = new WidestRow(definition.id(), state, rows.scanCostRows() == 0);
     noTombstones = Tombstones.none(definition);
     tombstones =
@@ -97,6 +103,7 @@ final class Table {
     if (!stored.equals(definition)) {
       definition = stored;
       rows = new TableRows(definition, horizon);
+      builds = new TableBuilds(definition, rows, settings.stepRows());
       followRetention();
     }
   }
@@ -107,6 +114,21 @@ final class Table {
 
   TableRows rows() {
     return rows;
+  }
+
+  TableBuilds builds() {
+    return builds;
+  }
+
+  /** Not if its event time was added later, since its older rows then leave with no change. */
+  boolean isWorthReadingAhead() {
+    return (sweep == null || sweep.timeColumn() < AddedColumns.firstWidth(definition))
+        && rows.scanCostRows() > (long) READ_AHEAD_STEPS_MIN * settings.stepRows();
+  }
+
+  /** Gives rows that add up to at least the demanded ones of an arc, at a version. */
+  void scan(long version, Arc arc, ScanDemand demand, Consumer<Batch> out) {
+    builds.scan(version, horizon.at(version), arc, demand, out);
   }
 
   /** Reads what the keys of some rows hold. The judge serves for each key until that is changed. */
@@ -207,6 +229,10 @@ final class Table {
     if (cutoff.equals(horizon.latest())) {
       return;
     }
+    if (!cutoff.covers(horizon.latest())) {
+      builds.readAheads().forEach(BuildReadAhead::clear);
+    }
+    builds.readAheads().forEach(ahead -> ahead.noteEpoch(epoch));
     horizon.moveTo(epoch, cutoff);
     if (step.isEmpty()) {
       followRetention();
@@ -290,7 +316,7 @@ final class Table {
 
   /** Reports on its sweeps, and gives its horizon's next step. It has a retention. */
   ExpiryPlan.Step planExpiry(
-      long epoch, long nowMicros, Horizons horizons, Consumer<ExpiryPlan.Due> out) {
+      long epoch, long nowMicros, Horizons horizons, double factor, Consumer<ExpiryPlan.Due> out) {
     TableOptions.Retention retention = definition.options().retention().orElseThrow();
     if (retention.isPaused()) {
       // What is written meanwhile must not pay for one huge step after the pause.
@@ -309,7 +335,8 @@ final class Table {
                 retention.micros() / SAMPLED_PART,
                 rows,
                 sizes,
-                widestRowBytes());
+                widestRowBytes(),
+                factor);
     out.accept(
         new ExpiryPlan.Due(
             definition.id(), false, isDraining && step.isCrowded() ? 0 : Long.MAX_VALUE, sizes));
@@ -411,6 +438,7 @@ final class Table {
   private void change(long epoch, Batch changes) {
     if (!changes.isEmpty()) {
       rows.add(epoch, changes);
+      builds.readAheads().forEach(ahead -> ahead.add(epoch, changes));
       openChanges.add(changes);
     }
   }

@@ -3,7 +3,9 @@ package dev.dunlin.engine.machine.shard;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
-import dev.dunlin.expr.value.Types;
+import dev.dunlin.dataflow.ScanDemand;
+import dev.dunlin.engine.lookup.ScannedTimes;
+import dev.dunlin.operators.state.Steps;
 import dev.dunlin.plan.AddedColumns;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Cutoff;
@@ -67,20 +69,10 @@ final class TableRows {
   static Layout layout(Relation.Table table, int addedColumns) {
     return Layout.keyed(table.primaryKey())
         .withTime(
-            table
-                .options()
-                .retention()
-                .map(kept ->
-                    hasColumn(table, addedColumns, kept.column()) ? kept.column() : Layout.NO_TIME)
-                .orElseGet(() -> likelyEventTime(table)));
-  }
-
-  /** Its bounds serve scans of recent rows, and a later retention. A wrong guess costs nothing. */
-  private static int likelyEventTime(Relation.Table table) {
-    return IntStream.range(0, AddedColumns.firstWidth(table))
-        .filter(column -> Types.isTimestamp(table.types().get(column)))
-        .findFirst()
-        .orElse(Layout.NO_TIME);
+            ScannedTimes.columnOf(table).stream()
+                .filter(column -> hasColumn(table, addedColumns, column))
+                .findFirst()
+                .orElse(Layout.NO_TIME));
   }
 
   void add(long epoch, Batch changes) {
@@ -136,6 +128,16 @@ final class TableRows {
     for (RowSet rows : byAddedColumns) {
       (rows.layout().timeColumn() == Layout.NO_TIME ? rows.latest() : rows.latest().within(times))
           .scan(arc, widening(out));
+    }
+  }
+
+  /** Gives what is demanded of a version's rows on an arc, with all the table's columns. */
+  void scan(long version, Arc arc, ScanDemand demand, Consumer<Batch> out) {
+    TableScan wanted = new TableScan(table, demand);
+    for (int added = 0; added < byAddedColumns.size(); added++) {
+      RowSet rows = byAddedColumns.get(added);
+      Steps scan = wanted.open(added, rows.layout(), rows.at(version), arc)::advance;
+      scan.finish(wanted.widened(added, out));
     }
   }
 

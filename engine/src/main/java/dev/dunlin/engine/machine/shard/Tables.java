@@ -14,6 +14,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.dataflow.TableHorizon;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
@@ -48,6 +49,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -58,6 +60,7 @@ import java.util.function.Predicate;
 final class Tables {
   final StagingTables stagingTables = new StagingTables();
   final SubscribedTables subscribedTables = new SubscribedTables();
+  final DrainPace drainPace = new DrainPace();
 
   /** The tables whose {@link Command.Guard} has won the epoch that is closing. */
   final Set<RelationId> guarded = new HashSet<>();
@@ -290,15 +293,19 @@ final class Tables {
   void planExpiry(
       long epoch, CatalogVersion catalog, Predicate<Map<RelationId, TableHorizon>> isReady) {
     Map<RelationId, TableHorizon> next = new TreeMap<>();
+    boolean hasBacklog = false;
     List<ExpiryPlan.Due> sweeps = new ArrayList<>();
     Map<RelationId, ExpiryPlan.Step> steps = new TreeMap<>();
     for (RelationId id : new TreeSet<>(catalog.tableDates().retainedFrom().keySet())) {
       ExpiryPlan.Step step =
-          table(id, catalog).planExpiry(epoch, heardMicros, horizons, sweeps::add);
+          table(id, catalog)
+              .planExpiry(epoch, heardMicros, horizons, drainPace.factor(), sweeps::add);
       steps.put(id, stagingTables.holdHorizonOf(id) ? ExpiryPlan.Step.HELD : step);
       TableOptions.Retention retention = Horizons.retentionOf(id, catalog).orElseThrow();
       next.put(id, horizons.roughlyAfter(id, retention, heardMicros, step.limit()));
+      hasBacklog |= step.isDue() && step.limit() < horizons.roughTarget(id, retention, heardMicros);
     }
+    drainPace.setBacklog(hasBacklog);
     if (!isReady.test(next)) {
       steps.replaceAll((_, step) -> step.held());
     }
@@ -342,12 +349,18 @@ final class Tables {
    * A table's rows at a version, with all the columns that it has by now. The operators of that
    * version may still read prepared columns that have since been rolled back.
    */
-  void scan(RelationId id, long version, CatalogVersion catalogThen, Arc arc, Consumer<Batch> out) {
+  void scan(
+      RelationId id,
+      long version,
+      CatalogVersion catalogThen,
+      Arc arc,
+      ScanDemand demand,
+      Consumer<Batch> out) {
     Table table = tables.get(id);
     if (table == null) {
       return;
     }
-    Consumer<Batch> fitting = out;
+
     Relation.Table wider = catalogThen.preparedTable(id).map(RowIds::stored).orElse(null);
     if (wider != null
         && !AddedColumns.startsWith(table.definition(), wider)
@@ -355,12 +368,21 @@ final class Tables {
             table.definition(),
             RowIds.stored(withPreparedColumns(catalogThen.require(id), catalogThen)))) {
       int savedWidth = RowIds.widthIn(wider) + catalogThen.require(id).fields().size();
-      fitting = rows -> out.accept(AddedColumns.fit(AddedColumns.first(rows, savedWidth), wider));
+      table.scan(
+          version,
+          arc,
+          ScanDemand.all(savedWidth),
+          rows -> out.accept(AddedColumns.fit(AddedColumns.first(rows, savedWidth), wider)));
+    } else {
+      table.scan(version, arc, demand, out);
     }
-    table.rows().read(version, (rows, to) -> rows.scan(arc, to), fitting);
   }
 
-  /** The same for some distinct primary keys. */
+  void forEach(BiConsumer<RelationId, Table> out) {
+    tables.forEach(out);
+  }
+
+  /** The rows of some distinct primary keys at a version. */
   void get(RelationId id, List<Column> keys, int size, long version, Consumer<Batch> out) {
     Table table = tables.get(id);
     if (table != null) {

@@ -40,7 +40,8 @@ record Barrier(
     NavigableMap<Long, Long> nodesByCost,
     Map<Long, Long> nodesByDigest,
     boolean requestsRoute,
-    Map<RelationId, HorizonSteps.Limit> horizonLimits) {
+    Map<RelationId, HorizonSteps.Limit> horizonLimits,
+    ReadAheadLane readAhead) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
@@ -112,6 +113,7 @@ record Barrier(
     Map<Integer, Map<Long, Long>> countsByLane =
         Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest);
     Map<RelationId, HorizonSteps.Limit> horizonLimits = new TreeMap<>();
+    ReadAheadLane readAhead = new ReadAheadLane();
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     Map<Long, Long> shardsByShortages = new HashMap<>();
@@ -124,6 +126,10 @@ record Barrier(
       Batch rows = section.rows();
       if (section.lane() == HorizonSteps.LANE) {
         HorizonSteps.addLimits(rows, horizonLimits);
+        continue;
+      }
+      if (section.lane() == ReadAheadLane.LANE) {
+        readAhead.add(rows);
         continue;
       }
       long[] first = ((LongColumn) rows.column(0)).values();
@@ -159,6 +165,7 @@ record Barrier(
         nodesByCost,
         nodesByDigest,
         requestsRoute,
-        horizonLimits);
+        horizonLimits,
+        readAhead);
   }
 }

@@ -74,6 +74,7 @@ public final class Epochs {
   private @Nullable LogApplier replay;
   private OptionalLong commonEpoch = OptionalLong.empty();
   private long memberCount;
+  private Map<Long, Long> readAhead = Map.of();
   private long safeCut;
   private long safeCutWanted;
   private long trimmedThrough = -1;
@@ -379,6 +380,7 @@ public final class Epochs {
                 notices,
                 storedCut,
                 diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
+    ReadAheadLane.of(localShards.worker(shard).readAhead()).ifPresent(part::add);
     if (localShard.equals(localShards.owned().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
       diskFull.followersShortages().forEach(bits -> part.add(Barrier.state(storedCut, bits)));
@@ -391,6 +393,11 @@ public final class Epochs {
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
     }
     exchangeSender.send(shard, Routes.BARRIER, epoch, part);
+  }
+
+  /** By the tag of a build's scan, how far all shards had read ahead at the last barrier. */
+  public Map<Long, Long> readAhead() {
+    return readAhead;
   }
 
   private void takeBarriers() {
@@ -414,6 +421,7 @@ public final class Epochs {
       }
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
+      readAhead = barrier.readAhead().slowestOf(ring.roster().shards().size());
       straggling.heard(barrier.nodesByCost());
       pace.adjust(Shortage.CPU.isIn(barrier.shortages()));
       diskFull.heard(barrier.shortages(), finished(), safeCut);

@@ -64,7 +64,7 @@ class HorizonPaceTest {
   }
 
   private ExpiryPlan.Step plan() {
-    return table.planExpiry(++epoch, NOW, Horizons.NONE, _ -> {});
+    return table.planExpiry(++epoch, NOW, Horizons.NONE, 1, _ -> {});
   }
 
   private void load(long firstKey, int count, String body, long firstTime) {

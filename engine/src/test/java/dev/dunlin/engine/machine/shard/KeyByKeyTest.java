@@ -9,6 +9,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Outcome;
@@ -54,6 +55,7 @@ class KeyByKeyTest {
         2,
         CatalogVersion.EMPTY,
         Arc.WHOLE,
+        ScanDemand.all(RandomPlans.TABLE_TYPES.size()),
         rows -> {
           for (int row = 0; row < rows.size(); row++) {
             keys.add((Long) rows.column(0).cell(row));

@@ -9,6 +9,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Outcome;
@@ -237,6 +238,7 @@ class MatchedRowsTest {
         epoch,
         CatalogVersion.EMPTY,
         Arc.WHOLE,
+        ScanDemand.all(RandomPlans.TABLE_TYPES.size()),
         rows ->
             IntStream.range(0, rows.size()).forEach(row -> stored.add(rows.column(0).cell(row))));
     return stored;

@@ -8,6 +8,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
+import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
@@ -115,6 +116,7 @@ class StagedRowsTest {
         EPOCH,
         CatalogVersion.EMPTY,
         Arc.WHOLE,
+        ScanDemand.all(RandomPlans.TABLE_TYPES.size()),
         rows ->
             IntStream.range(0, rows.size()).forEach(row -> texts.add(rows.column(3).cell(row))));
     return texts;

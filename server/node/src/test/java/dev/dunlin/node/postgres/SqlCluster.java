@@ -32,6 +32,7 @@ import org.postgresql.util.ServerErrorMessage;
 final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
   private final BuildSettings builds;
   private boolean isSecured;
+  private boolean hasTinySegments;
   private File folder;
   private TestCluster cluster;
 
@@ -50,12 +51,20 @@ final class SqlCluster implements BeforeAllCallback, AfterAllCallback {
     return secured;
   }
 
+  static SqlCluster withTinySegments() {
+    SqlCluster tiny = new SqlCluster();
+    tiny.hasTinySegments = true;
+    return tiny;
+  }
+
   @Override
   public void beforeAll(ExtensionContext context) throws Exception {
     folder = Files.newTemporaryFolder();
     if (isSecured) {
       new Credentials(credentials()).create(Instant.now(), Duration.ofDays(365));
       cluster = TestCluster.start(folder.toPath(), 3, credentials());
+    } else if (hasTinySegments) {
+      cluster = TestCluster.startWithTinySegments(folder.toPath(), 3);
     } else {
       cluster = TestCluster.start(folder.toPath(), 3, builds);
     }

@@ -179,7 +179,7 @@ final class Runner {
     if (!Rels.relations(query.rows()).stream().allMatch(id -> saved.find(id).isPresent())) {
       return Optional.empty();
     }
-    Iterator<String> paths = session.database().accessPaths(query).iterator();
+    Iterator<List<String>> paths = session.database().accessPaths(query).iterator();
     return Optional.of(PlanText.of(query, _ -> paths.next()));
   }
 

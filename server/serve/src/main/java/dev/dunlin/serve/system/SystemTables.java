@@ -23,6 +23,7 @@ import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.monitor.Costs;
 import dev.dunlin.sql.BindContext;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -141,7 +142,7 @@ public record SystemTables(
     Listing rows =
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
-                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT");
+                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT, seconds_left:BIGINT");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
@@ -185,7 +186,10 @@ public record SystemTables(
             cost.map(Costs.Cost::cpuMillis).orElse(null),
             cost.map(Costs.Cost::bytes).orElse(null),
             cost.map(Costs.Cost::lagVersions).orElse(null),
-            isOpen ? errorsByView.get(view.id()) : null);
+            isOpen ? errorsByView.get(view.id()) : null,
+            state instanceof ViewState.Building building
+                ? building.timeLeft().map(Duration::toSeconds).orElse(null)
+                : null);
       }
     }
     return rows;

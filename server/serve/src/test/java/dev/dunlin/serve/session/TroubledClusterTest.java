@@ -414,7 +414,7 @@ class TroubledClusterTest {
     }
 
     @Override
-    public List<String> accessPaths(Query query) {
+    public List<List<String>> accessPaths(Query query) {
       throw new UnsupportedOperationException();
     }
 

@@ -24,12 +24,12 @@ public final class PlanText {
     return of(query, scansIn(catalog));
   }
 
-  private static Function<Rel.Scan, String> scansIn(Catalog catalog) {
-    return scan -> "Scan " + catalog.find(scan.relation()).orElseThrow().name();
+  private static Function<Rel.Scan, List<String>> scansIn(Catalog catalog) {
+    return scan -> List.of("Scan " + catalog.find(scan.relation()).orElseThrow().name());
   }
 
-  /** {@code scans} describes each scan, in the order of the lines. */
-  public static List<String> of(Query query, Function<Rel.Scan, String> scans) {
+  /** {@code scans} gives each scan's line and any that go below it, in the order of the lines. */
+  public static List<String> of(Query query, Function<Rel.Scan, List<String>> scans) {
     List<String> lines = new ArrayList<>();
     if (query.limit() != Long.MAX_VALUE || query.offset() > 0) {
       String count = query.limit() == Long.MAX_VALUE ? "all" : Long.toString(query.limit());
@@ -50,14 +50,16 @@ public final class PlanText {
   }
 
   private static void describe(
-      Rel plan, int depth, Function<Rel.Scan, String> scans, List<String> lines) {
-    lines.add("  ".repeat(depth) + step(plan, scans));
+      Rel plan, int depth, Function<Rel.Scan, List<String>> scans, List<String> lines) {
+    List<String> own = plan instanceof Rel.Scan scan ? scans.apply(scan) : List.of(step(plan));
+    lines.add("  ".repeat(depth) + own.getFirst());
+    own.stream().skip(1).forEach(line -> lines.add("  ".repeat(depth + 1) + line));
     Rels.inputs(plan).forEach(input -> describe(input, depth + 1, scans, lines));
   }
 
-  private static String step(Rel plan, Function<Rel.Scan, String> scans) {
+  private static String step(Rel plan) {
     return switch (plan) {
-      case Rel.Scan scan -> scans.apply(scan);
+      case Rel.Scan _ -> throw new IllegalArgumentException("a scan has lines of its own");
       case Rel.Values values -> "Values, rows: " + values.rows().size();
       case Rel.Filter filter -> "Filter " + ExprText.describe(filter.condition());
       case Rel.Project project -> "Project" + list(" ", project.columns(), ExprText::describe);

@@ -1,0 +1,72 @@
+package dev.dunlin.engine.machine.shard;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Lets the steps of a horizon grow while rows are overdue, for as long as their epochs take little
+ * more time than the others, and their rows little memory. It only advises {@link HorizonPace}.
+ */
+final class DrainPace {
+  private static final double FACTOR_MAX = 16;
+
+  /** All rows that come of a step are to fill this part of what a pass may hold, at most. */
+  private static final int PASS_PART = 4;
+
+  /** A step is proposed before the last one has finished, so it grows by less than it shrinks. */
+  private static final double GROWTH = 1.5;
+
+  private record Closed(double atMillis, double openMillis, long handledBytes, boolean hasStep) {}
+
+  private final Deque<Closed> unfinished = new ArrayDeque<>();
+  private double lastClosedMillis;
+  private double ordinaryMillis;
+  private double ordinaryOpenMillis;
+  private double factor = 1;
+  private boolean hasBacklog;
+  private boolean mayGrow = true;
+
+  /** How many times the usual rows the next step may take. */
+  double factor() {
+    return factor;
+  }
+
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** Whether the last plan's steps fell short of the clock. */
+  void setBacklog(boolean isBehind) {
+    hasBacklog = isBehind;
+    factor = isBehind ? factor : 1;
+  }
+
+  /** A step whose rows cannot all be read ahead would read whole stores on the worker. */
+  void setMayGrow(boolean hasRoom) {
+    mayGrow = hasRoom;
+  }
+
+  /** {@code handledBytes} are those of the shard's {@link Footprint}. */
+  void closed(long nowNanos, long handledBytes, boolean hasStep) {
+    double nowMillis = (double) nowNanos / 1e6;
+    unfinished.add(new Closed(nowMillis, nowMillis - lastClosedMillis, handledBytes, hasStep));
+    lastClosedMillis = nowMillis;
+  }
+
+  /** The oldest closed epoch has finished. */
+  void finished(long nowNanos, long handledBytes, long passBytesMax) {
+    Closed epoch = unfinished.removeFirst();
+    double millis = (double) nowNanos / 1e6 - epoch.atMillis();
+    if (!epoch.hasStep()) {
+      ordinaryMillis = (ordinaryMillis + millis) / 2;
+      ordinaryOpenMillis = epoch.openMillis();
+    } else if (hasBacklog) {
+      double cost =
+          Math.max(
+              (millis - ordinaryMillis) / StepAllowance.millis(ordinaryOpenMillis, ordinaryMillis),
+              (double) (handledBytes - epoch.handledBytes()) * PASS_PART / (double) passBytesMax);
+      double growth = !mayGrow ? 1 / GROWTH : cost * GROWTH <= 1 ? GROWTH : 1;
+      factor = Math.clamp(factor * (cost > 1 ? 0.5 : growth), 1, FACTOR_MAX);
+    }
+  }
+}
