@@ -71,7 +71,7 @@ A view that stops its process now stops all three of a shard's nodes at once, an
 
 - **Halts are not only a matter of right answers.** A message with a halt is right by itself, so mixing runners is safe. But if the owner floods and a spare does not, the spare's changes can reach a subscriber first.
   That subscriber is then past the rows which the owner keeps, and its subscription ends instead of going on after the rebuild. So a spare sends nothing in an epoch that comes within a quarter of its bound.
-  That covers runners whose bounds differ up to fourfold. An owner whose bound is its nearly full disk can be further off, and such a subscriber then gets `SUSPENDED`, as it can after a failover.
+  An owner whose disk was nearly full had a far lower bound, and its subscribers still ended, so it now tells its spares that bound. What is left is an owner with under a quarter of a spare's heap.
 - **A new routing term would have cost every spare its state.** Owners resent only what owners lacked, and left out the other shards' rows. Spares now say what they have heard, and the owner says which resent rounds are incomplete.
 - **Starting over at every halt** is what migration replicas did. With spares, one careless view would have emptied every spare's caches. A copy now waits 3 s for the suspension.
 - **Feeds for nodes that have left** were filtered only on owners, and 17 of 60 seeds failed on it. Both kinds of runner now share `ExchangeRules`.
@@ -80,7 +80,7 @@ A view that stops its process now stops all three of a shard's nodes at once, an
 ## Checks
 
 With guests, every seed compares the stores of all runners at every cut (`RUNNERS_AGREE`). 450 such seeds, over all workloads and faults, passed before this landed. `KeptRowsTest` gives each runner its own tiny limits.
-`dunlin chaos` passed on nine real nodes with spares, through ten faults (seed 6101). Three tests were seen to fail without their rule: a halted spare's silence, its silence near a flood, and the handshake's report of what spares have heard.
+`dunlin chaos` passed on nine real nodes with spares, through ten faults (seed 6101). Four tests were seen to fail without their rule: a halted spare's silence, its silence near a flood, the owner's bound for its disk, and the handshake's report of what spares have heard.
 
 ## Small clusters: tried, and not adopted
 

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No count or limit of one process decides what a view holds, whoever has run its epochs. */
 class KeptRowsTest {
@@ -100,8 +101,9 @@ class KeptRowsTest {
   }
 
   /** If a spare's changes won the race, the subscriber would be past the rows that are kept. */
-  @Test
-  void aSubscriberGoesOnThroughAFloodThatHaltsOnlyTheOwners() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSubscriberGoesOnThroughAFloodOfOwnersThatHaveLessRoomThanTheirSpares(boolean isOfDisk) {
     Payments shop =
         new Payments(Console.withSpares(9, 32, Settings.DEFAULT.withCheckpointMillis(100)));
     Cluster cluster = shop.console.cluster;
@@ -119,10 +121,16 @@ class KeptRowsTest {
             == 6);
     for (NodeProcess node : cluster.processes()) {
       boolean isSpare = node.spareLagMillis().isPresent();
-      node.limitViewBytes(isSpare ? 3_000_000 : 1_000_000);
+      if (!isOfDisk) {
+        node.limitViewBytes(isSpare ? 3_000_000 : 1_000_000);
+      } else if (!isSpare) {
+        // A pass may take a twelfth of the room beyond the reserve.
+        node.machine().setDiskBytes(node.machine().usedBytes() + ((64 + 14) << 20), 64 << 20);
+      }
       node.setWorkerLag(isSpare ? 0 : 2_000);
     }
 
+    shop.console.scheduler.runFor(4 * SECOND);
     shop.write("UPDATE fx SET rate = 3 WHERE cur = 0");
     replicas.forEach((name, replica) -> {
       assertThat(shop.count("SELECT id FROM " + name + " WHERE usd = 6")).isEqualTo(1_000);

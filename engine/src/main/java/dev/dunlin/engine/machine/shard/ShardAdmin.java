@@ -104,7 +104,8 @@ public final class ShardAdmin {
     return recentBytesMax;
   }
 
-  long diskBytesMax() {
+  /** What {@link #limitByDisk} was last given. It queues nothing. */
+  public long diskBytesMax() {
     return diskBytesMax;
   }
 }

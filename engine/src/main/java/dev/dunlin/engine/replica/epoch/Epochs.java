@@ -335,7 +335,7 @@ public final class Epochs {
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
       long resentAfter = found.neededAfter().values()[ring.indexOf(ring.shard(id).first())];
-      spares.resumed(id, resentAfter, found.firstLive());
+      spares.resumed(localShard, resentAfter, found.firstLive());
       sources.put(
           id,
           new BarrierSource(

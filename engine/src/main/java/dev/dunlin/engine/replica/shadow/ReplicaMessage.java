@@ -36,8 +36,15 @@ sealed interface ReplicaMessage {
    *
    * @param resentAfter in this term, rounds up to this epoch lack the shard's rows
    * @param firstLive the first epoch that no shard had closed when the term began
+   * @param diskBytesMax what the disks let one of its passes hold. A spare must flood no later
    */
-  record Lead(ShardId shard, long routing, long resentAfter, long firstLive, long finished)
+  record Lead(
+      ShardId shard,
+      long routing,
+      long resentAfter,
+      long firstLive,
+      long finished,
+      long diskBytesMax)
       implements ReplicaMessage {}
 
   /**
@@ -69,7 +76,8 @@ sealed interface ReplicaMessage {
               .writeLong(lead.routing())
               .writeLong(lead.resentAfter())
               .writeLong(lead.firstLive())
-              .writeLong(lead.finished());
+              .writeLong(lead.finished())
+              .writeLong(lead.diskBytesMax());
       case Rest rest -> out.writeByte(4).writeLong(rest.millis());
       case Need need ->
           out.writeByte(3)
@@ -92,7 +100,9 @@ sealed interface ReplicaMessage {
               in.readLong(),
               in.readLong(),
               in.readList(Step::read));
-      case 2 -> new Lead(shard, in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      case 2 ->
+          new Lead(
+              shard, in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
       case 3 -> new Need(shard, in.readLong(), in.readLong(), in.readLong());
       case 4 -> new Rest(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of message for a replica " + tag);

@@ -312,6 +312,7 @@ public final class ShardReplicas {
       case ReplicaMessage.Lead lead -> {
         if (source instanceof OwnSteps own) {
           own.receive(lead);
+          localShards.worker(lead.shard()).admin().limitByDisk(lead.diskBytesMax());
         }
       }
       case ReplicaMessage.Frame frame -> {
@@ -372,7 +373,7 @@ public final class ShardReplicas {
     public void took(LocalShard localShard, Step step) {
       mirrors.took(localShard, step);
       if (step instanceof Step.Finish) {
-        spares.finished(localShard.id(), step.epoch());
+        spares.finished(localShard, step.epoch());
       }
     }
 

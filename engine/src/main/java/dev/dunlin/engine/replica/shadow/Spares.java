@@ -6,6 +6,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Runners;
@@ -110,23 +111,17 @@ public final class Spares {
   }
 
   /** An owned shard goes on in a new routing term. See {@link ReplicaMessage.Lead}. */
-  public void resumed(ShardId shard, long resentAfter, long firstLive) {
-    Placed now = placed;
-    if (now != null) {
-      lead(
-          new ReplicaMessage.Lead(shard, now.ring().roster().routing(), resentAfter, firstLive, 0));
-    }
+  public void resumed(LocalShard owned, long resentAfter, long firstLive) {
+    lead(owned, resentAfter, firstLive, 0);
   }
 
   /** An owned shard has finished an epoch. */
-  void finished(ShardId shard, long epoch) {
-    ReplicaMessage.Lead last = leads.get(shard);
+  void finished(LocalShard owned, long epoch) {
+    ReplicaMessage.Lead last = leads.get(owned.id());
     if (last != null) {
-      Optional.ofNullable(outrunAtMillis.get(shard))
+      Optional.ofNullable(outrunAtMillis.get(owned.id()))
           .ifPresent(at -> at.headMap(epoch, true).clear());
-      lead(
-          new ReplicaMessage.Lead(
-              shard, last.routing(), last.resentAfter(), last.firstLive(), epoch));
+      lead(owned, last.resentAfter(), last.firstLive(), epoch);
     }
   }
 
@@ -167,7 +162,15 @@ public final class Spares {
     return !needs.isEmpty() && recentNeeds().anyMatch(need -> need.awaitedCut() > safeCut);
   }
 
-  private void lead(ReplicaMessage.Lead lead) {
+  private void lead(LocalShard owned, long resentAfter, long firstLive, long finished) {
+    ReplicaMessage.Lead lead =
+        new ReplicaMessage.Lead(
+            owned.id(),
+            requireNonNull(placed).ring().roster().routing(),
+            resentAfter,
+            firstLive,
+            finished,
+            owned.worker().admin().diskBytesMax());
     leads.put(lead.shard(), lead);
     sparesOf(lead.shard()).forEach(spare -> post.prepare(spare, lead).run());
   }
