@@ -34,6 +34,9 @@ The chosen one has a property that made the rest simple: **the owners need no sp
 
 A slow worker no longer shows. A slow event loop or a pause still does, because the owner alone closes its epochs, and that is the takeover's to remove.
 
+With pauses everywhere, racing gains more. In a simulation of 81 nodes and three hops, every node but the bystander's was paused for 20 to 100 ms about every 2 s. The log was wide, and guests were still waited for.
+With the spares resting, two seeds had medians of 200 and 216 ms, and longest waits of 489 and 579. With them running, both medians were 157, and the longest waits 343 and 392.
+
 **One case got worse.** A follower's event loop now relays, and every commit waits for that loop until the log is wide. So a spare whose ticks are late for 3 s rests, and tells its senders. `SparesTest` shows a median under 60 ms after that.
 
 **An owner that can never keep up** still sank the cluster, since it judges writes and stretches its epochs. With rows 2,000 times slower on one owner, writes were refused, and the rule for slow nodes did not fire, because that node got all its CPU time.
