@@ -21,6 +21,15 @@ These are a bystander's waits in `LatenessTest`, as median and longest in simula
 A follower is also a guest, and when this was measured every epoch still waited for every guest. So the slow link fell only to a mere guest's figure, and pauses not at all.
 An owner with a slow CPU got worse, from 155 and 240 to 165 and 284, since it sends to six keepers and not two.
 
+On real nodes it gained nothing by itself, as the model had said. These are a bystander's p99 of results in `bench/stalls/stalls.py`, in ms, with one run of each on four cores that other programs kept 85% busy. The answers were right.
+
+| `--rate 600 --views 100 --seconds 20` | format 8's release | with spares and the wide log |
+|---|---|---|
+| no fault | 347 | 504 |
+| a follower stopped for 40 ms of each 60 | 267 | 253 |
+| a follower paused | 721 | 738 |
+| a follower killed | 621 | 618 |
+
 ## Choices
 
 **Which quorum.** Two disks may be old or empty, so a write needs three copies, and a recovery must hear n − w + 1 keepers that have not restarted.
@@ -45,9 +54,12 @@ This also upgrades a cluster of format 8, whose rosters read as having no witnes
 |---|---|
 | A list of each earlier term's keepers, judged one by one | It is exact, and could use zones. But the list has no bound, and it needs each keeper's machine as it then was |
 | Let formers go once all keepers are veterans | A keeper that cannot keep up would hold them for ever, and with them a drain |
-| Let a surviving owner recover alone, since its sync is in every quorum | It would save three in seven of the stops above. It is unsafe once another replica may lead |
+| Let a surviving owner recover alone, since its sync is in every quorum | It would save three in seven of the stops above. It is unsafe once [another replica may lead](takeover.md) |
 | With all restarted, do without one holder | It is safe for four of seven with two bad disks, and leaves no slack. A cold start waits for every member anyway |
 | Unlimited sending, and a new term when a link overflows | A stalled keeper's queue counts towards the congestion that holds up exchanges |
+
+**A failover does not wait for a follower's checkpoints.** Each owner used to hear what every replica had before it joined a new routing term. With one follower's checkpoint messages held up, the death of another shard's owner then stopped all writes for over 10 s.
+The complete owner of a wide log now answers alone, as it would if its followers were down.
 
 **The barrier still proves a majority,** by counting. Nobody knows which keepers synced a close, but each node keeps only about three logs, so the quorums of all shards cannot be few nodes.
 Owners are kept from being witnesses so that the count is high. If it is no majority, gateways call the roll. A bitmap of the nodes that were heard would be exact, and would put 100 bytes in every barrier of 800 nodes.
@@ -56,6 +68,11 @@ Owners are kept from being witnesses so that the count is high. If it is no majo
 
 A complete replica may now lack the last commits. So a shard also waits when four of its seven keepers are gone, `salvage` needs the owner or four keepers, and a waiting shard answers stale reads only from its owner.
 `dunlin.shards` shows `complete` below 3 while a witness catches up, so that a rolling restart which waits for 3 stays safe.
+
+## Not done
+
+A keeper that cannot keep up is refilled for as long as it lags, and is replaced only if it is marked slow or voted out. Nothing marks it for its lag alone.
+The owner encodes each record once for every keeper.
 
 ## Checks
 

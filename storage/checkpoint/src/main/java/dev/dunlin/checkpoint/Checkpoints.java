@@ -47,7 +47,8 @@ public final class Checkpoints {
     void send(NodeId to, Consumer<WireWriter> message);
 
     /**
-     * The owner has heard every holder that is up, and none knows of a safe cut past this one.
+     * The owner has heard every holder that is up, and none knows of a safe cut past this one. The
+     * complete owner of a wide log first says this for itself alone.
      *
      * @param lastCut the last that any of them has a delta for
      */

@@ -16,6 +16,7 @@ final class HolderTerm {
   private final NodeId self;
   private Message.Status announced = new Message.Status(0, -1, -1, Inventory.EMPTY);
   private long surveyedEnd = Message.Status.UNSURVEYED;
+  private boolean hasAnsweredAlone;
   private long saidStored = -1;
   private long saidHeld = -1;
   private long saidLostAfter = -1;
@@ -41,6 +42,14 @@ final class HolderTerm {
     boolean isOwner = shard.owner().equals(self);
     if (isOwner && peers.areAllHeard()) {
       reportAsOwner(own, safeCut);
+    } else if (isOwner
+        && !hasAnsweredAlone
+        && shard.witnesses().isWide()
+        && shard.complete().contains(self)) {
+      // A wide log opens without a slow replica, and so must the epochs. A complete owner could go
+      // on if the others were down, and it is the same if they are only heard later.
+      hasAnsweredAlone = true;
+      host.out.surveyed(roster, shard.id(), safeCut, own.end());
     }
     announce(own, safeCut);
     // A delta past the known safe cut may have been stored on an earlier group, and be safe

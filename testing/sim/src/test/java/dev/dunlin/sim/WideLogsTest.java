@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.overlay.Roster;
@@ -13,6 +14,7 @@ import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
+import dev.dunlin.sim.world.Network;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,20 @@ class WideLogsTest {
     console.scheduler.runFor(SECOND);
 
     // A stuck disk is voted out only after 2 s.
+    assertThat(finish(startMicros).longestMillis()).isLessThan(1_000);
+  }
+
+  @Test
+  void aFailoverWaitsForNoFollowersCheckpoints() {
+    Machine follower = machine(shard.group().getLast());
+    cluster
+        .network()
+        .begin(
+            new Network.Loss(follower, message -> TrafficClass.of(message) == TrafficClass.BULK));
+    long startMicros = console.scheduler.nowMicros();
+    cluster.stop(machine(roster.shards().getLast().owner()), Cluster.Ending.KILL);
+    console.scheduler.runFor(SECOND);
+
     assertThat(finish(startMicros).longestMillis()).isLessThan(1_000);
   }
 
