@@ -1,4 +1,4 @@
-"""Snapshots of running nodes' volumes are of different moments. They have what was saved before the first of them."""
+"""Snapshots of running nodes' volumes are of different moments. A later write is kept without an earlier one."""
 
 from rig.disks import back_up, roll_back_volumes
 
@@ -11,12 +11,20 @@ def test(cluster):
     cluster.must("CREATE TABLE t (id INT PRIMARY KEY)")
     early = next(iter(cluster.groups().values()))
     session = cluster.session()
-    session.must("INSERT INTO t VALUES (-1)")
+    session.must("TABLE t")
+    first_version = session.must("INSERT INTO t VALUES (-1) RETURNING _version")
     back_up(cluster, *early)
     session.must(*(f"INSERT INTO t VALUES ({key})" for key in range(KEYS)))
     back_up(cluster, *set(NODES) - set(early))
+    are_of_one_epoch = session.must("INSERT INTO t VALUES (-2) RETURNING _version") == first_version
     cluster.kill(*NODES)
     roll_back_volumes(cluster, *NODES)
     cluster.start(*NODES)
-    keys = {key for (key,) in cluster.must("TABLE t")}
-    assert {-1} <= keys <= {-1, *range(KEYS)}
+    answer = cluster.insist("TABLE t")
+    if answer.error:
+        # The later snapshots show that the earlier ones lack an epoch, so their shard waits.
+        assert answer.error == "57P03" and not are_of_one_epoch
+    else:
+        keys = {key for (key,) in answer.rows}
+        assert {-1} <= keys <= {-1, *range(KEYS)}
+        assert min(set(range(KEYS)) - keys) < max(keys)

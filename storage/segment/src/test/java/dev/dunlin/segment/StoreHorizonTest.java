@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,7 +123,9 @@ class StoreHorizonTest {
 
       long before = readBytes[0];
       horizon.moveTo(epoch, new Cutoff(1, to));
-      assertThat(rowsOf(open(1).expiringIn(epoch))).hasSize(stepRows);
+      assertThat(rowsOf(open(1).expiringIn(epoch)))
+          .map(row -> (Long) row.get(1))
+          .containsExactlyInAnyOrderElementsOf(LongStream.range(to - stepRows, to).boxed().toList());
       assertThat(readBytes[0]).as("the step to %d", to).isEqualTo(before);
       assertThat(tree.cacheBytes()).isLessThan(2L * rowCount);
     }

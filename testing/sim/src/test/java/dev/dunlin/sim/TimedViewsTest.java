@@ -171,6 +171,7 @@ class TimedViewsTest {
 
     setCalendars(console.cluster.calendar().plus(Duration.ofHours(2)));
     console.scheduler.runFor(5 * SECOND);
+    assertThat(console.countRows(database, "TABLE recent")).isZero();
     Instant reached = versionTime();
     setCalendars(console.cluster.calendar());
     console.scheduler.runFor(5 * SECOND);
