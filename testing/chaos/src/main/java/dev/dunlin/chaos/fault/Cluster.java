@@ -90,29 +90,41 @@ public final class Cluster implements AutoCloseable {
     return List.copyOf(members);
   }
 
-  /** The three replicas of the shard that is this far through the list, from 0 to under 1. */
-  List<Integer> groupOfShard(double fraction) throws IOException {
+  /** The nodes that keep a shard's log. A write needs {@code quorum}, with the owner among them. */
+  record Keepers(int owner, List<Integer> others, int quorum) {}
+
+  /** Those of the shard that is this far through the list, from 0 to under 1. */
+  Keepers keepersOfShard(double fraction) throws IOException {
     try (Connection connection = Jdbc.connect(address(members().getFirst()), "socketTimeout=5")) {
       long offset =
           (long)
               (fraction * (double) Jdbc.number(connection, "SELECT count(*) FROM dunlin.shards"));
-      List<Integer> group = new ArrayList<>();
-      for (int node : members) {
-        String isReplica =
-            """
-            SELECT count(*) FROM dunlin.nodes,
-              (SELECT * FROM dunlin.shards ORDER BY shard_id LIMIT 1 OFFSET %d) AS shard
-            WHERE address = '%s' AND node_id IN (owner, second_replica, third_replica)
-            """
-                .formatted(offset, network.advertised(node));
-        if (Jdbc.number(connection, isReplica) > 0) {
-          group.add(node);
-        }
-      }
-      return group;
+      String shard =
+          "(SELECT * FROM dunlin.shards ORDER BY shard_id LIMIT 1 OFFSET %d) AS shard"
+              .formatted(offset);
+      String isOther =
+          "node_id IN (second_replica, third_replica) OR node_id::text = ANY (string_to_array(witnesses, ', '))";
+      return new Keepers(
+          membersWhere(connection, shard, "node_id = owner").getFirst(),
+          membersWhere(connection, shard, isOther),
+          (int) Jdbc.number(connection, "SELECT log_quorum FROM " + shard));
     } catch (SQLException e) {
       throw new IOException("a whole cluster did not list its shards", e);
     }
+  }
+
+  private List<Integer> membersWhere(Connection connection, String shard, String condition)
+      throws SQLException {
+    List<Integer> found = new ArrayList<>();
+    for (int node : members) {
+      String matches =
+          "SELECT count(*) FROM dunlin.nodes, %s WHERE address = '%s' AND (%s)"
+              .formatted(shard, network.advertised(node), condition);
+      if (Jdbc.number(connection, matches) > 0) {
+        found.add(node);
+      }
+    }
+    return found;
   }
 
   /** Whether some shard is to get another owner. A shadow may take long, with no new roster. */

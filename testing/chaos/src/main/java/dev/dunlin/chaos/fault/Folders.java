@@ -33,6 +33,14 @@ public final class Folders {
   }
 
   /**
+   * Makes a copy look like a volume's snapshot, which a node cannot tell from its own folder. A
+   * node knows a copy by this mark alone.
+   */
+  static void passForOriginal(Path folder) throws IOException {
+    Files.delete(folder.resolve("original"));
+  }
+
+  /**
    * Flips one bit in one file, and says where. Each folder is as likely as any other, however many
    * files it has.
    */

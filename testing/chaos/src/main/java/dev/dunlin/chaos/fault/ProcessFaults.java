@@ -1,9 +1,9 @@
 package dev.dunlin.chaos.fault;
 
+import dev.dunlin.chaos.fault.Network.Way;
+import dev.dunlin.core.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -120,31 +120,38 @@ record ProcessFaults(Scene scene, Cluster cluster) {
   }
 
   /**
-   * Two replicas of a shard return with copies that lack the last writes, or one of them with
-   * nothing. The third is intact, and late.
+   * Just a quorum of a shard's keepers gets its last writes. Two of those return with folders that
+   * lack them, or one of the two with nothing. The rest of the quorum is intact, and late.
    */
   void rollBackTwo() throws IOException, InterruptedException {
-    List<Integer> group = new ArrayList<>(cluster.groupOfShard(scene.random.nextDouble()));
-    Collections.shuffle(group, scene.random);
-    List<Integer> stale = group.subList(0, 2);
-    int late = group.getLast();
-    scene.begin("cold start, rolled back " + stale + ", late " + late);
+    Cluster.Keepers keepers = cluster.keepersOfShard(scene.random.nextDouble());
+    List<Integer> others = scene.shuffled(keepers.others());
+    List<Integer> lagging = others.subList(keepers.quorum() - 1, others.size());
+    List<Integer> quorum =
+        scene.shuffled(
+            Lists.concat(List.of(keepers.owner()), others.subList(0, keepers.quorum() - 1)));
+    List<Integer> stale = quorum.subList(0, 2);
+    List<Integer> late = quorum.subList(2, quorum.size());
+    scene.begin("cold start, lagging " + lagging + ", rolled back " + stale + ", late " + late);
     cluster.signal("STOP", stale);
     for (int node : stale) {
       Folders.copy(cluster.launcher.folder(node), copyOf(node));
     }
     cluster.signal("CONT", stale);
+    List<Way> ways = lagging.stream().map(node -> new Way(keepers.owner(), node)).toList();
+    ways.forEach(cluster.network::cut);
     // From about one write to several checkpoints.
     Thread.sleep(1L << scene.random.nextInt(14));
     cluster.kill(cluster.members());
+    ways.forEach(way -> cluster.network.heal(way, true));
     apply(Damage.OLD, stale);
     if (scene.random.nextInt(3) == 0) {
       apply(Damage.EMPTY, stale.subList(0, 1));
     }
-    start(cluster.members().stream().filter(node -> node != late).toList());
+    start(cluster.members().stream().filter(node -> !late.contains(node)).toList());
     Thread.sleep(2L * LATE_MILLIS);
     scene.end();
-    start(List.of(late));
+    start(late);
   }
 
   void start(List<Integer> nodes) throws IOException {
@@ -176,6 +183,10 @@ record ProcessFaults(Scene scene, Cluster cluster) {
         case OLD -> {
           Folders.copy(copyOf(node), cluster.launcher.folder(node));
           Folders.delete(copyOf(node));
+          // The hard case is an old folder that looks sound, so most do.
+          if (scene.random.nextInt(4) > 0) {
+            Folders.passForOriginal(cluster.launcher.folder(node));
+          }
         }
         case FLIPPED -> {
           for (int flips = 1 + scene.random.nextInt(3); flips > 0; flips--) {

@@ -45,9 +45,13 @@ final class Scene {
 
   /** That many members, at random. */
   List<Integer> pick(int count) {
-    List<Integer> all = new ArrayList<>(cluster.members());
+    return List.copyOf(shuffled(cluster.members()).subList(0, count));
+  }
+
+  List<Integer> shuffled(List<Integer> nodes) {
+    List<Integer> all = new ArrayList<>(nodes);
     Collections.shuffle(all, random);
-    return List.copyOf(all.subList(0, count));
+    return all;
   }
 
   /** One member or two, but fewer than a group and fewer than half of the cluster. */
