@@ -125,7 +125,8 @@ class StoreHorizonTest {
       horizon.moveTo(epoch, new Cutoff(1, to));
       assertThat(rowsOf(open(1).expiringIn(epoch)))
           .map(row -> (Long) row.get(1))
-          .containsExactlyInAnyOrderElementsOf(LongStream.range(to - stepRows, to).boxed().toList());
+          .containsExactlyInAnyOrderElementsOf(
+              LongStream.range(to - stepRows, to).boxed().toList());
       assertThat(readBytes[0]).as("the step to %d", to).isEqualTo(before);
       assertThat(tree.cacheBytes()).isLessThan(2L * rowCount);
     }
