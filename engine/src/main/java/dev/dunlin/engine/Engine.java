@@ -27,7 +27,6 @@ import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Awaited;
-import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -250,7 +249,7 @@ public final class Engine {
 
   private void hangUp(String peer, MalformedException why) {
     environment.network().hangUp(peer, why);
-    membership.linkBroken(peer);
+    linkBroken(peer);
   }
 
   private void hangUpOnMember(NodeId peer, MalformedException why) {
@@ -293,6 +292,16 @@ public final class Engine {
   /** Messages to the peer were dropped. Any thread may call. */
   public void linkBroken(String peer) {
     membership.linkBroken(peer);
+    environment.eventLoop().execute(() -> endSessionWith(peer));
+  }
+
+  private void endSessionWith(String address) {
+    NodeId peer = seat == null ? null : seat.nodeAt(address);
+    if (peer != null && run != null) {
+      run.lostTouchWith(peer);
+    } else if (peer != null && guest != null) {
+      guest.lostTouchWith(peer);
+    }
   }
 
   /** The peer left a link for data unanswered. Any thread may call. */
@@ -346,7 +355,8 @@ public final class Engine {
     log.flush();
     rosterNumber = roster.number();
     newest = roster;
-    if (seat != null && seat.roster.routing() != roster.routing()) {
+    if (seat != null
+        && (seat.roster.routing() != roster.routing() || !roster.isServing(seat.self))) {
       endRun();
     }
     Optional<Member> self = roster.memberAt(address);
@@ -366,7 +376,7 @@ public final class Engine {
     earlyBytes = 0;
     overflowed.clear();
     held.forEach(message -> receive(message.from(), message.message().array()));
-    lostFrom.forEach(membership::linkBroken);
+    lostFrom.forEach(this::linkBroken);
   }
 
   private void endRun() {
@@ -375,8 +385,7 @@ public final class Engine {
       gateway.events().lost();
     }
     if (guest != null) {
-      guest.cluster.abandon();
-      gateway.events().lost();
+      guest.endSession();
     }
     run = null;
     guest = null;
@@ -427,7 +436,9 @@ public final class Engine {
     shardReplicas.adopt(next.ring, next.self);
     resourcePressure.review();
     if (run != null) {
-      run.epochs().adopt(next.roster);
+      run.adopt(next.roster);
+    } else if (guest != null) {
+      guest.adopt(next);
     } else if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
       run =
           new TermRuntime(
@@ -444,12 +455,11 @@ public final class Engine {
               gateway.versionWaits(),
               gateway.events(),
               this::hangUpOnMember);
-    } else if (guest == null && next.roster.isReadable() && next.roster.isServing(next.self)) {
-      NodeId host = Hosts.of(next.roster).hostOf(next.self);
+    } else if (next.roster.isReadable() && next.roster.isServing(next.self)) {
       guest =
           new GuestRuntime(
               next,
-              host,
+              process,
               environment,
               localShards,
               majority,
@@ -515,7 +525,7 @@ public final class Engine {
       diskReports.sendIfNextInLine(newest, address);
     }
     if (guest != null) {
-      guest.cluster.advance();
+      guest.tick();
     }
     if (run != null && seat != null) {
       run.epochs().diskFull().setFollowersShortages(diskReports.shortages(seat));

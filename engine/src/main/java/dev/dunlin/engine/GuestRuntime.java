@@ -2,74 +2,110 @@ package dev.dunlin.engine;
 
 import static dev.dunlin.core.MalformedException.require;
 
-import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.VersionWaits;
+import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.gateway.hosting.HostedCluster;
-import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.overlay.Hosts;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** What a guest has in place of a {@link TermRuntime}. All its messages pass through its host. */
+/**
+ * What a guest has in place of a {@link TermRuntime}: one session with its host after another. To
+ * the gateway, the end of a session is what the end of a routing term is on an owner.
+ */
 final class GuestRuntime implements HostedCluster.Outbox {
-  final HostedCluster cluster;
-
-  private final Seat seat;
   private final NodeId host;
-  private final Gateway.Events gateway;
+  private final long process;
+  private final Environment environment;
+  private final LocalShards localShards;
   private final Majority majority;
+  private final VersionWaits waits;
+  private final Gateway.Events gateway;
+
+  private Seat seat;
+  private @Nullable HostedCluster session;
+  private int sessionCount;
 
   GuestRuntime(
       Seat seat,
-      NodeId host,
+      long process,
       Environment environment,
       LocalShards localShards,
       Majority majority,
       VersionWaits waits,
       Gateway.Events gateway) {
     this.seat = seat;
-    this.host = host;
-    this.gateway = gateway;
+    this.process = process;
+    this.environment = environment;
+    this.localShards = localShards;
     this.majority = majority;
-    cluster = new HostedCluster(environment, localShards, waits, gateway, this);
+    this.waits = waits;
+    this.gateway = gateway;
+    host = Hosts.of(seat.roster).hostOf(seat.self);
+    tick();
+  }
+
+  /** Takes a later roster of the same routing term. */
+  void adopt(Seat next) {
+    seat = next;
+  }
+
+  /** A session begins only here, so that a host which refuses them is not asked without pause. */
+  void tick() {
+    if (session == null) {
+      session =
+          new HostedCluster(
+              seat.roster, process, sessionCount++, environment, localShards, waits, gateway, this);
+    }
+    session.advance();
   }
 
   void receive(NodeId from, Envelope envelope, WireReader in) {
     require(from.equals(host), "its sender is not this node's host");
-    if (envelope == Envelope.HOSTING) {
-      cluster.receive(in);
-    } else if (envelope == Envelope.ROUTED
-        && in.readInt() == seat.self.number()
-        && Message.read(in) instanceof Message.Reply reply) {
-      gateway.reply(reply);
-    } else {
-      throw new MalformedException("it is not for a node that owns no shard");
+    require(envelope == Envelope.HOSTING, "it is not for a node that owns no shard");
+    if (session != null) {
+      session.receive(in);
+      if (session.isEnded()) {
+        endSession();
+      }
+    }
+  }
+
+  /** A message to or from this node may be lost. */
+  void lostTouchWith(NodeId peer) {
+    if (peer.equals(host)) {
+      endSession();
+    }
+  }
+
+  void endSession() {
+    if (session != null) {
+      session.abandon();
+      session = null;
+      gateway.lost();
     }
   }
 
   @Override
-  public void sendToHost(Consumer<WireWriter> body) {
-    seat.send(host, seat.seal(Envelope.HOSTING, body));
+  public int sendToHost(Consumer<WireWriter> body) {
+    byte[] message = seat.seal(Envelope.HOSTING, body);
+    seat.send(host, message);
+    return message.length;
   }
 
   @Override
-  public void sendToOwner(ShardId shard, Message message) {
-    seat.send(host, seat.sealFor(seat.ring.shard(shard).owner(), message));
-  }
-
-  @Override
-  public void broadcast(Message.Ask ask) {
-    seat.send(host, seat.seal(Envelope.BROADCAST, ask::write));
-  }
-
-  @Override
-  public BooleanSupplier reachMajority(HostedCluster hosted) {
-    return majority.reach(hosted, hosted.sentEpoch(), hosted::answeredEpoch);
+  public BooleanSupplier reachMajority(
+      Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, LongSupplier answeredEpoch) {
+    return majority.reach(cluster, openEpoch, answeredEpoch);
   }
 }

@@ -11,8 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Chooses how a gateway shows that it has {@linkplain Cluster#reachMajority reached a majority}.
@@ -20,8 +22,9 @@ import java.util.function.LongSupplier;
  * <p>Past one hop, a {@link RollCall} from every node would swamp the links. Barriers serve there:
  * an owner closes an epoch only once it has heard that this node closed the last, and a quorum of
  * its keepers syncs that close. Which keepers is not known, so they are counted as few as they
- * could be. The write route shows the same an epoch sooner: an owner answers its round, and closes
- * that epoch, only once it has this node's part.
+ * could be. A guest's host stands in for it, from the moment that it has heard the guest. The write
+ * route shows the same an epoch sooner: an owner answers its round, and closes that epoch, only
+ * once it has this node's part.
  */
 final class Majority {
   private final RollCall rollCall;
@@ -42,20 +45,26 @@ final class Majority {
   }
 
   /**
-   * The epochs are the last whose round of the write route this node has sent, and had answered.
+   * Gives the test.
+   *
+   * @param openEpoch asks for the epoch that this node or its host has open after this call
+   * @param answeredEpoch an epoch whose round of the write route has been answered, and had a part
+   *     that this node sent after this call. It is 0 until there is one
    */
-  BooleanSupplier reach(Cluster cluster, long sentEpoch, LongSupplier answeredEpoch) {
+  BooleanSupplier reach(
+      Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, LongSupplier answeredEpoch) {
     if (needsRollCall) {
       return rollCall.ask();
     }
-    long epoch = cluster.versionWithAllSaved() + 1;
-    cluster.want(epoch);
+    CompletableFuture<Long> epoch = openEpoch.get().thenApply(open -> open + 1);
+    var _ = epoch.thenAccept(cluster::want);
     // A shard with no rows answers a round without its followers. Only the barrier speaks for them.
     boolean needsBarrier = !areOwnersMajority;
     return () -> {
       long answered = answeredEpoch.getAsLong();
       long current = catalogHistory.current();
-      return current > epoch || (answered > sentEpoch && (!needsBarrier || current > answered));
+      return current > epoch.getNow(Long.MAX_VALUE)
+          || (answered > 0 && (!needsBarrier || current > answered));
     };
   }
 

@@ -9,6 +9,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.gateway.hosting.Departures;
 import dev.dunlin.engine.gateway.hosting.Host;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Allowance;
@@ -37,7 +38,7 @@ final class Requests {
   /** Far more epochs than any shard can have promised ahead of another. */
   private static final long RESERVED_LEAD_MAX = 1_000;
 
-  private record Held(BooleanSupplier isDue, Runnable task) {}
+  private record Held(BooleanSupplier isVoid, BooleanSupplier isDue, Runnable task) {}
 
   private final NodeId self;
   private final Grid grid;
@@ -48,6 +49,7 @@ final class Requests {
   private final Epochs epochs;
   private final Gateway.Events gateway;
   private final Host host;
+  private final Departures departures;
   private final LocalShards.Listener run;
 
   /** Gateways bound what they have under way, and so this. */
@@ -63,7 +65,9 @@ final class Requests {
       Epochs epochs,
       Gateway.Events gateway,
       Host host,
+      Departures departures,
       LocalShards.Listener run) {
+    this.departures = departures;
     this.host = host;
     this.self = self;
     this.grid = grid;
@@ -78,6 +82,12 @@ final class Requests {
 
   void abandon() {
     abandoned = true;
+  }
+
+  /** Gives up what a guest that has left was waiting for. */
+  void forget(NodeId guest) {
+    epochs.closer().forget(guest);
+    localShards.ownedWorkers().forEach(worker -> worker.reads().dropAllOf(guest));
   }
 
   /**
@@ -116,6 +126,7 @@ final class Requests {
         requireOwned(one.shard());
         vetted(one.ask());
       }
+      case Message.FromGuest fromGuest -> vetted(fromGuest.request());
       case Message.Reply _ -> {}
     }
     return message;
@@ -126,15 +137,25 @@ final class Requests {
   }
 
   void handle(Message message) {
+    handle(message, () -> false);
+  }
+
+  /** {@code isVoid} tells whether its sender has left. */
+  private void handle(Message message, BooleanSupplier isVoid) {
+    if (isVoid.getAsBoolean()) {
+      return;
+    }
     Closer closer = epochs.closer();
     switch (message) {
+      case Message.FromGuest(NodeId guest, long roster, Message request) ->
+          handle(request, () -> departures.hasLeft(guest, roster));
       case Message.Append append -> {
         closer.append(append.shard(), append.command().array());
         run.queueTurn();
       }
       // Only a shard that has its state knows how wide its rows are.
       case Message.Offer offer ->
-          when(() -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer));
+          when(isVoid, () -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer));
       case Message.Reserve reserve ->
           run.reply(
               reserve.gateway(),
@@ -154,7 +175,7 @@ final class Requests {
       }
       case Message.Try trial -> {
         long epoch = epochs.openEpoch(trial.shard());
-        when(() -> epochs.canJudge(trial.shard(), epoch), () -> tryOut(trial));
+        when(isVoid, () -> epochs.canJudge(trial.shard(), epoch), () -> tryOut(trial));
       }
       case Message.Ask ask
           when ask.question() instanceof Question.Notes
@@ -165,12 +186,16 @@ final class Requests {
         for (LocalShard localShard : localShards.owned()) {
           ShardId shard = localShard.id();
           when(
-              () -> epochs.canAnswer(shard),
+              isVoid,
+              () ->
+                  epochs.canAnswer(shard)
+                      && (host.areAllAware() || !(ask.question() instanceof Question.Governs)),
               () -> localShards.worker(shard).reads().ask(ask, allowance));
         }
       }
       case Message.AskOne one ->
           when(
+              isVoid,
               () -> epochs.canAnswer(one.shard()),
               () -> localShards.worker(one.shard()).reads().lookUp(one.ask(), newAllowance()));
       case Message.Reply reply -> gateway.reply(reply);
@@ -182,14 +207,16 @@ final class Requests {
     gateway.decided(localShards.catalogHistory());
     List<Held> waiting = List.copyOf(held);
     held.clear();
-    waiting.forEach(each -> when(each.isDue(), each.task()));
+    waiting.stream()
+        .filter(each -> !each.isVoid().getAsBoolean())
+        .forEach(each -> when(each.isVoid(), each.isDue(), each.task()));
   }
 
-  private void when(BooleanSupplier isDue, Runnable task) {
+  private void when(BooleanSupplier isVoid, BooleanSupplier isDue, Runnable task) {
     if (isDue.getAsBoolean()) {
       task.run();
     } else {
-      held.add(new Held(isDue, task));
+      held.add(new Held(isVoid, isDue, task));
     }
   }
 

@@ -49,7 +49,11 @@ final class Seat {
 
   /** A message that the grid passes on until it is at its node. */
   byte[] sealFor(NodeId to, Message message) {
-    return seal(Envelope.ROUTED, out -> message.write(out.writeInt(to.number())));
+    return sealFor(to, message, roster.number());
+  }
+
+  static byte[] sealFor(NodeId to, Message message, long roster) {
+    return Envelope.ROUTED.seal(roster, out -> message.write(out.writeInt(to.number())));
   }
 
   /** Call on the event loop. */

@@ -18,6 +18,7 @@ import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.control.BackfillCoordinator;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
+import dev.dunlin.engine.gateway.hosting.Departures;
 import dev.dunlin.engine.gateway.hosting.Host;
 import dev.dunlin.engine.gateway.hosting.HostStatus;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
@@ -80,6 +81,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   private final WaitCollector waitCollector;
   private final StepTimer steps;
   private final Trees trees;
+  private final Departures departures;
   private final Host host;
   private final Epochs epochs;
   private final Requests requests;
@@ -136,13 +138,17 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             grid,
             ExchangeRules.unless(() -> abandoned, environment.offload()),
             new FromTrees());
+
+    departures = new Departures(seat.roster);
+
     host =
         new Host(
-            grid.guests().guestsOf(seat.self),
-            (to, body) -> seat.send(to, seat.seal(Envelope.HOSTING, body)),
+            seat.self,
+            departures,
+            new FromHost(),
             gateway.writers(),
             localShards,
-            eventLoop,
+            environment,
             steps,
             waits,
             this);
@@ -166,7 +172,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             straggling,
             host,
             new Timeline(seat.roster.number(), eventLoop, observer::log));
-    requests = new Requests(seat.self, grid, environment, localShards, epochs, gateway, host, this);
+    requests =
+        new Requests(
+            seat.self, grid, environment, localShards, epochs, gateway, host, departures, this);
     ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     backfillCoordinator =
         new BackfillCoordinator(
@@ -183,6 +191,20 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   Epochs epochs() {
     return epochs;
+  }
+
+  /** Takes a later roster of the term, in which guests may have come and gone. */
+  void adopt(Roster roster) {
+    epochs.adopt(roster);
+    for (NodeId guest : departures.adopt(roster)) {
+      host.left(guest);
+      requests.forget(guest);
+    }
+  }
+
+  /** A message to or from this node may be lost. */
+  void lostTouchWith(NodeId peer) {
+    host.endSession(peer);
   }
 
   /** A sync of this node's log took so long. */
@@ -210,13 +232,16 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
           requests.handle(requests.vetted(Message.read(in)));
         } else {
           require(grid.reaches(to), "it is for a node that is not in the grid");
-          forward(to, whole);
+          if (hosts(to)) {
+            host.reply(to, new Bytes(in.readRaw(in.remaining())));
+          } else {
+            forward(to, whole);
+          }
         }
       }
       case BROADCAST -> {
-        if (!(requests.vetted(Message.read(in)) instanceof Message.Ask ask)) {
-          throw new MalformedException("only a question is sent to all");
-        }
+        Message.Ask ask = Message.readQuestion(in);
+        var _ = requests.vetted(ask);
         spread(ask, whole);
       }
       case MEMBERSHIP, LOG, CHECKPOINT, SHADOW, DISK_ROOM, ROLL_CALL ->
@@ -259,14 +284,18 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   }
 
   @Override
-  public long versionWithAllSaved() {
+  public long openEpoch() {
     return epochs.versionWithAllSaved();
   }
 
   @Override
   public BooleanSupplier reachMajority() {
     WriteRoute route = epochs.writeRoute();
-    return majority.reach(this, route.sentEpoch(), route::answeredEpoch);
+    long sentEpoch = route.sentEpoch();
+    return majority.reach(
+        this,
+        this::askVersionWithAllSaved,
+        () -> route.answeredEpoch() > sentEpoch ? route.answeredEpoch() : 0);
   }
 
   @Override
@@ -354,9 +383,15 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   private void send(NodeId to, Message message) {
     if (to.equals(seat.self)) {
       requests.handle(message);
+    } else if (hosts(to)) {
+      host.reply(to, new Bytes(WireWriter.encode(message::write)));
     } else {
       forward(to, seat.sealFor(to, message));
     }
+  }
+
+  private boolean hosts(NodeId node) {
+    return !grid.contains(node) && grid.place(node) == grid.place(seat.self);
   }
 
   private void log(BuildOrder order) {
@@ -439,18 +474,13 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   private void turn() {
     turnQueued = false;
-    if (abandoned || !host.haveAllAttached()) {
+    if (abandoned) {
       return;
     }
-    long asked = host.askedEpoch();
     long due = epochs.advance();
-    if (host.askedEpoch() > asked) {
-      observer.stepped(host.askedEpoch(), Routes.WRITES, Environment.RouteStep.ASKED);
-    }
     if (epochs.hasCaughtUp()) {
-      // Once its guests are asked or its writes sent, its close waits only for other nodes.
-      long closing = Math.max(host.askedEpoch(), epochs.writeRoute().sentEpoch());
-      steps.advance(finished(), Math.max(epochs.versionWithAllSaved(), closing + 1));
+      // Once its writes are sent, its close waits only for other nodes.
+      steps.advance(finished(), Math.max(openEpoch(), epochs.writeRoute().sentEpoch() + 1));
     }
     requests.advance();
     boolean isLive = false;
@@ -478,6 +508,35 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
               queueTurn();
             }
           });
+    }
+  }
+
+  /**
+   * A guest's messages go under its own roster, so that no owner takes one before it knows that.
+   */
+  private final class FromHost implements Host.Outbox {
+    @Override
+    public int sendToGuest(NodeId guest, Consumer<WireWriter> body) {
+      byte[] message = seat.seal(Envelope.HOSTING, body);
+      seat.send(guest, message);
+      return message.length;
+    }
+
+    @Override
+    public void sendToOwner(ShardId shard, Message.FromGuest request) {
+      require(seat.ring.has(shard), "it is for no shard of this term");
+      NodeId owner = seat.ring.shard(shard).owner();
+      if (owner.equals(seat.self)) {
+        requests.handle(requests.vetted(request));
+      } else {
+        forward(owner, Seat.sealFor(owner, request, request.roster()));
+      }
+    }
+
+    @Override
+    public void broadcast(Message.Ask ask, long roster) {
+      var _ = requests.vetted(ask);
+      spread(ask, Envelope.BROADCAST.seal(roster, ask::write));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.dunlin.membership;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Grid;
+import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -54,11 +55,12 @@ final class Neighbours {
     }
     if (roster.isReadable()) {
       Grid grid = new Grid(roster);
+      Hosts hosts = Hosts.of(roster);
       if (grid.contains(node)) {
         partners.addAll(grid.neighbours(node));
-        partners.addAll(grid.guests().guestsOf(node));
+        partners.addAll(hosts.guestsOf(node));
       }
-      partners.add(grid.guests().hostOf(node));
+      partners.add(hosts.hostOf(node));
     }
     partners.remove(node);
     return partners;

@@ -28,7 +28,8 @@ public final class Grid {
   private static final int NO_HOST = -1;
 
   private final List<NodeId> nodes;
-  private final Hosts guests;
+  private final List<Shard> shards;
+  private final boolean hasGuests;
   private final Map<NodeId, Integer> places = new HashMap<>();
   private final BitSet occupied = new BitSet();
 
@@ -40,9 +41,10 @@ public final class Grid {
 
   public Grid(Roster roster) {
     Set<NodeId> owners = roster.shards().stream().map(Shard::owner).collect(Collectors.toSet());
-    guests = Hosts.of(roster);
+    shards = roster.shards();
+    hasGuests = roster.hasGuests();
     Places shape =
-        roster.hasGuests() ? Places.ofShards(roster.shards(), roster.gridWidth()) : roster.places();
+        hasGuests ? Places.ofShards(roster.shards(), roster.gridWidth()) : roster.places();
     nodes = shape.nodes();
     for (int place = 0; place < nodes.size(); place++) {
       if (owners.contains(nodes.get(place))) {
@@ -98,18 +100,15 @@ public final class Grid {
     return places.containsKey(node);
   }
 
-  /** Whether a node is in the grid, or is the guest of one that is. */
+  /** Whether a node is in the grid, or has a host there whenever it serves clients. */
   public boolean reaches(NodeId node) {
-    return contains(guests.hostOf(node));
-  }
-
-  public Hosts guests() {
-    return guests;
+    return hasGuests || contains(node);
   }
 
   /** A guest has that of its host. */
   public int place(NodeId node) {
-    return requireNonNull(places.get(guests.hostOf(node)), "not in the grid");
+    NodeId owner = hasGuests && !contains(node) ? Hosts.ownerOfHome(node, shards) : node;
+    return requireNonNull(places.get(owner), "not in the grid");
   }
 
   /** The owner at a place, or its stand-in. Some path must lead through it. */

@@ -1,9 +1,7 @@
 package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,12 +10,14 @@ import java.util.stream.Collectors;
 /**
  * Where there are {@linkplain LargeLayout#nodesPerShard fewer shards than nodes}, a member that
  * owns none is a <em>guest</em> of one owner, its <em>host</em>. The host connects the guest's
- * gateway to the {@link Grid}. All rosters of a routing term give the same hosts.
+ * gateway to the {@link Grid}.
+ *
+ * <p>Guests come and go within a routing term, and all relays must send a guest's rows the same
+ * way. So its host follows from its number and the shards' owners alone.
  *
  * @param byGuest not to be changed
  */
 public record Hosts(SortedMap<NodeId, NodeId> byGuest) {
-  /** A guest's host is the owner of a shard that it follows, since the two have a link already. */
   public static Hosts of(Roster roster) {
     SortedMap<NodeId, NodeId> byGuest = new TreeMap<>();
     if (!roster.hasGuests()) {
@@ -25,18 +25,20 @@ public record Hosts(SortedMap<NodeId, NodeId> byGuest) {
     }
     List<Shard> shards = roster.shards();
     Set<NodeId> owners = shards.stream().map(Shard::owner).collect(Collectors.toSet());
-    Map<NodeId, Shard> followed = new HashMap<>();
-    shards.forEach(shard -> shard.group().forEach(node -> followed.putIfAbsent(node, shard)));
     for (Member member : roster.members()) {
       if (mayBeGuest(member) && !owners.contains(member.id())) {
-        Shard any = shards.get(member.id().number() % shards.size());
-        byGuest.put(member.id(), followed.getOrDefault(member.id(), any).owner());
+        byGuest.put(member.id(), ownerOfHome(member.id(), shards));
       }
     }
     return new Hosts(byGuest);
   }
 
-  /** Every epoch waits for every guest, so a node that is slow or about to go is none. */
+  /** The host that a node has whenever it is a guest. */
+  static NodeId ownerOfHome(NodeId node, List<Shard> shards) {
+    return shards.get(Math.floorMod(node.number(), shards.size())).owner();
+  }
+
+  /** A node that is slow or about to go sends its clients to others. */
   static boolean mayBeGuest(Member member) {
     return member.isTaker() && !member.slow();
   }

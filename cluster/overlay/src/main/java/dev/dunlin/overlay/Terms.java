@@ -13,22 +13,16 @@ import java.util.stream.Collectors;
  * Decides which work a new roster ends. All other work goes on as if there had been no roster.
  *
  * <p>A shard's {@linkplain Shard#term term} fences its log, and the roster's {@linkplain
- * Roster#routing routing term} fences what owners and their guests send each other. Each is the
- * number of the roster that began it. So a message belongs to the present term if it was sent under
- * that roster or a later one, and a node that has skipped rosters can still tell whether a term is
- * its own.
+ * Roster#routing routing term} fences what owners and their guests send each other. No guest has a
+ * part in ending that. Each is the number of the roster that began it. So a message belongs to the
+ * present term if it was sent under that roster or a later one, and a node that has skipped rosters
+ * can still tell whether a term is its own.
  */
 public final class Terms {
   /** A message between two nodes may be lost. If they are the same, so may all of that node's. */
   public record Loss(NodeId one, NodeId other) {
     boolean isAmong(Collection<NodeId> nodes) {
       return nodes.contains(one) && nodes.contains(other);
-    }
-
-    /** Whether it may be on the way between a guest and its host. */
-    boolean hitsGuest(Hosts hosts) {
-      return (hosts.isGuest(one) && (one.equals(other) || hosts.hostOf(one).equals(other)))
-          || (hosts.isGuest(other) && hosts.hostOf(other).equals(one));
     }
   }
 
@@ -39,15 +33,15 @@ public final class Terms {
     Map<ShardId, Shard> earlier =
         before.shards().stream().collect(Collectors.toMap(Shard::id, Function.identity()));
     Set<NodeId> owners = ownersOf(after);
-    Hosts hosts = Hosts.of(after);
+
     boolean keepsLogs = before.histories().equals(after.histories());
     boolean keepsRouting =
         keepsLogs
             && before.isActive()
             && after.isActive()
             && before.places().equals(after.places())
-            && keepsGuests(before, after, hosts)
-            && losses.stream().noneMatch(loss -> loss.isAmong(owners) || loss.hitsGuest(hosts));
+            && before.hasGuests() == after.hasGuests()
+            && losses.stream().noneMatch(loss -> loss.isAmong(owners));
     Shard[] shards = new Shard[after.shards().size()];
     for (int index = 0; index < shards.length; index++) {
       Shard shard = after.shards().get(index);
@@ -69,17 +63,9 @@ public final class Terms {
 
   /** Whether all work that a loss under roster {@code number} may have hit has ended since. */
   public static boolean areRenewed(Roster roster, Loss loss, long number) {
-    return (roster.routing() > number
-            || !(loss.isAmong(ownersOf(roster)) || loss.hitsGuest(Hosts.of(roster))))
+    return (roster.routing() > number || !loss.isAmong(ownersOf(roster)))
         && roster.shards().stream()
             .allMatch(shard -> shard.term() > number || !loss.isAmong(shard.logHolders()));
-  }
-
-  private static boolean keepsGuests(Roster before, Roster after, Hosts hosts) {
-    return before.hasGuests() == after.hasGuests()
-        && Hosts.of(before).equals(hosts)
-        && hosts.byGuest().keySet().stream()
-            .allMatch(guest -> processOf(before, guest) == processOf(after, guest));
   }
 
   private static boolean keepsTerm(

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.api;
 
 import dev.dunlin.membership.Tenure;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 
@@ -11,19 +12,29 @@ import java.util.function.Supplier;
  * @param presence any thread may ask
  * @param showsInParts whether others may see its large writes while their rows move
  * @param subscription the id of the subscription to PostgreSQL that it is, if it is one
+ * @param recheck for a write that was checked with no {@link Database#catchUp}. It throws unless
+ *     the node's present catalog allows the write too. The event loop runs it, so it must not block
  */
 public record Caller(
-    Tenure tenure, Supplier<Presence> presence, boolean showsInParts, OptionalInt subscription) {
+    Tenure tenure,
+    Supplier<Presence> presence,
+    boolean showsInParts,
+    OptionalInt subscription,
+    Optional<Runnable> recheck) {
   public Caller(Tenure tenure, Supplier<Presence> presence) {
-    this(tenure, presence, false, OptionalInt.empty());
+    this(tenure, presence, false, OptionalInt.empty(), Optional.empty());
   }
 
   public Caller showingInParts() {
-    return new Caller(tenure, presence, true, subscription);
+    return new Caller(tenure, presence, true, subscription, recheck);
   }
 
   public Caller asSubscription(int id) {
-    return new Caller(tenure, presence, showsInParts, OptionalInt.of(id));
+    return new Caller(tenure, presence, showsInParts, OptionalInt.of(id), recheck);
+  }
+
+  public Caller recheckedBy(Runnable check) {
+    return new Caller(tenure, presence, showsInParts, subscription, Optional.of(check));
   }
 
   /**

@@ -128,6 +128,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public CompletableFuture<?> catchUp(boolean isForWrite) {
+    return readPart().catchUp(isForWrite);
+  }
+
+  @Override
   public CompletableFuture<Catalog> confirmCatalog() {
     return readPart().confirmCatalog();
   }

@@ -13,8 +13,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** The calls of a {@link Database} that read and subscribe. */
 public interface DatabaseReads {
-  /** Holds every definition that any node has reported as done, unless this node is cut off. */
+  /** The newest that this node has. On a guest it may be any number of epochs old. */
   Catalog catalog();
+
+  /**
+   * Completes once the {@link #catalog} holds every definition that any node has reported as done,
+   * unless this node is cut off. A guest asks its host, and an owner need not ask.
+   *
+   * @param isForWrite whether to wait through an outage for as long as a write does
+   */
+  default CompletableFuture<?> catchUp(boolean isForWrite) {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** The catalog, once every shard's owner has shown that this node is not cut off. */
   CompletableFuture<Catalog> confirmCatalog();

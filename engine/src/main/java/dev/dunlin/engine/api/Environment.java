@@ -121,8 +121,7 @@ public record Environment(
 
   /** What a node does with each route of an epoch. */
   public enum RouteStep {
-    /** It has asked its guests for their part. */
-    ASKED,
+
     /** One of its shards has sent its part. */
     SENT,
     /** It has every shard's part. */

@@ -25,7 +25,10 @@ public final class VersionWaits {
     WORKERS,
     /** Its event loop did not run, as in a garbage collection or for want of a core. */
     PAUSE,
-    /** It kept the epoch open after it had heard that another node closed it. */
+    /**
+     * It kept the epoch open after it had heard that another node closed it. A guest heard late of
+     * the close.
+     */
     CLOSE,
     /** It was the last keeper to acknowledge a shard's records. A wide log does not wait for it. */
     REPLICATION,
@@ -62,7 +65,8 @@ public final class VersionWaits {
       recent.removeFirst();
     }
     recent.addLast(version);
-    if (version.longest().step() == Step.CLOSE) {
+    // A guest that stands still is late as a keeper too.
+    if (version.longest().step() == Step.CLOSE || version.longest().step() == Step.REPLICATION) {
       closeMillis.merge(version.longest().node(), version.longest().millis(), Long::sum);
     }
     if (version.longest().node().equals(self)) {
@@ -81,7 +85,8 @@ public final class VersionWaits {
   }
 
   /**
-   * The sum of a node's closes that were the longest steps of their versions, since the last call.
+   * The sum of a node's closes and acknowledgments that were the longest steps of their versions,
+   * since the last call.
    */
   public synchronized long takeCloseMillis(NodeId node) {
     return Objects.requireNonNullElse(closeMillis.remove(node), 0L);

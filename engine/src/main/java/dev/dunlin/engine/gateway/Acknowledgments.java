@@ -18,7 +18,8 @@ final class Acknowledgments {
     final CompletableFuture<T> saving;
     final CompletableFuture<T> answer;
     final long sinceMillis;
-    @Nullable BooleanSupplier hasReachedMajority;
+    BooleanSupplier hasReachedMajority = () -> false;
+    @Nullable Cluster askedOf;
 
     Held(CompletableFuture<T> saving, CompletableFuture<T> answer, long sinceMillis) {
       this.saving = saving;
@@ -62,10 +63,14 @@ final class Acknowledgments {
 
   private <T> boolean leaves(Held<T> write) {
     Cluster cluster = gatewayContext.cluster();
-    if (write.hasReachedMajority == null && cluster != null) {
-      write.hasReachedMajority = cluster.reachMajority();
+    if (cluster != null && !cluster.equals(write.askedOf)) {
+      // A guest's host answers nothing of an earlier session, but an earlier barrier still counts.
+      BooleanSupplier earlier = write.hasReachedMajority;
+      BooleanSupplier later = cluster.reachMajority();
+      write.hasReachedMajority = () -> earlier.getAsBoolean() || later.getAsBoolean();
+      write.askedOf = cluster;
     }
-    if (write.hasReachedMajority != null && write.hasReachedMajority.getAsBoolean()) {
+    if (write.hasReachedMajority.getAsBoolean()) {
       Futures.relay(write.saving, write.answer);
       return true;
     }

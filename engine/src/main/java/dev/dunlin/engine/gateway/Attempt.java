@@ -76,6 +76,7 @@ final class Attempt {
   private final Listener listener;
   private final Map<Long, Attempt> byTicket;
   private final long startMillis;
+  private final long holdMillis;
   private final Set<ShardId> held = new LinkedHashSet<>();
   private final Set<ShardId> unreserved = new HashSet<>();
   private final Deque<Cursor> ready = new ArrayDeque<>();
@@ -86,15 +87,18 @@ final class Attempt {
   private long unansweredBytes;
   private long epoch;
   private boolean isDeciding;
+  private boolean hasReleased;
 
   /** It keeps itself in {@code byTicket} under each ticket that it awaits an answer to. */
   Attempt(
       PendingWrite write,
+      long holdMillis,
       GatewayContext gatewayContext,
       WriteAdmission writeAdmission,
       Map<Long, Attempt> byTicket,
       Listener listener) {
     this.write = write;
+    this.holdMillis = holdMillis;
     this.gatewayContext = gatewayContext;
     this.writeAdmission = writeAdmission;
     this.byTicket = byTicket;
@@ -195,7 +199,9 @@ final class Attempt {
     byTicket.remove(id);
     unanswered.keySet().forEach(byTicket::remove);
     pieces.forEach(writeAdmission::abandon);
-    releaseAll();
+    if (!hasReleased) {
+      releaseAll();
+    }
   }
 
   private void passed(Cursor cursor, Outcome.Applied applied) {
@@ -297,7 +303,7 @@ final class Attempt {
       return;
     }
     isDeciding = true;
-    held.remove(shard);
+    hasReleased = true;
     Command decision =
         new Command.Decide(
             id,
@@ -306,12 +312,14 @@ final class Attempt {
             List.copyOf(rivals),
             write.terms.definition().map(PendingWrite.Defining::command));
     send(shard, new Message.Conclude(release(shard), new Bytes(decision.encode())));
-    releaseAll();
+    held.stream()
+        .filter(other -> !other.equals(shard))
+        .forEach(other -> send(other, release(other)));
   }
 
-  private void releaseAll() {
+  /** Those of a deciding attempt may have been lost with a guest's session. */
+  void releaseAll() {
     held.forEach(shard -> send(shard, release(shard)));
-    held.clear();
   }
 
   private ShardId home(Database.Naming naming) {
@@ -319,7 +327,7 @@ final class Attempt {
   }
 
   private Message.Reserve reservation(ShardId shard) {
-    return new Message.Reserve(shard, gatewayContext.place().self(), id);
+    return new Message.Reserve(shard, gatewayContext.place().self(), id, holdMillis);
   }
 
   private Message.Release release(ShardId shard) {

@@ -20,6 +20,7 @@ import dev.dunlin.plan.StagingTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the checkpoint that a backup saves. It must have every write that was saved before the
@@ -33,6 +34,8 @@ final class BackupCheckpoints {
 
     /** 0 until the cluster is live. */
     long epochMin;
+
+    @Nullable CompletableFuture<Long> allSaved;
 
     boolean hasMetLargeWrite;
 
@@ -58,7 +61,10 @@ final class BackupCheckpoints {
 
   /** If this node has been voted out, others may have saved writes that it has not counted. */
   void lost() {
-    waiting.forEach(request -> request.epochMin = 0);
+    waiting.forEach(request -> {
+      request.epochMin = 0;
+      request.allSaved = null;
+    });
   }
 
   void advance() {
@@ -84,7 +90,13 @@ final class BackupCheckpoints {
 
   private boolean tryAnswer(Request request, Cluster cluster) {
     if (request.epochMin == 0) {
-      request.epochMin = cluster.versionWithAllSaved();
+      if (request.allSaved == null) {
+        request.allSaved = cluster.askVersionWithAllSaved();
+      }
+      if (!request.allSaved.isDone()) {
+        return false;
+      }
+      request.epochMin = request.allSaved.join();
     }
     long epoch = cluster.safeCut();
     if (epoch < request.epochMin || epoch > cluster.finished()) {

@@ -8,6 +8,7 @@ import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** A live cluster, as a gateway uses it. Called on the event loop. */
@@ -28,14 +29,36 @@ public interface Cluster {
     return finished();
   }
 
-  /** A version that holds every write acknowledged so far, on any node. */
-  long versionWithAllSaved();
+  /**
+   * The first epoch that this node or its host has yet to close, as far as this node knows. A guest
+   * may be far behind, so no promise rests on this alone.
+   */
+  long openEpoch();
+
+  /**
+   * Asks for a version that holds every write acknowledged so far, on any node. By the answer, this
+   * node's catalog has every definition that was reported as done, and {@link #openEpoch} is no
+   * lower. An owner answers at once. A guest asks its host, and never answers if it loses that.
+   */
+  default CompletableFuture<Long> askVersionWithAllSaved() {
+    return CompletableFuture.completedFuture(openEpoch());
+  }
+
+  /** The same with no message of its own, so a guest's answer may take an epoch or two. */
+  default CompletableFuture<Long> learnVersionWithAllSaved() {
+    return askVersionWithAllSaved();
+  }
 
   /** Gives a test of whether a majority of the voters has heard from this node since this call. */
   BooleanSupplier reachMajority();
 
   /** Asks that this version be made soon. */
   void want(long version);
+
+  /** Writes have begun to wait for the write route. */
+  default void wantRound() {
+    want(openEpoch());
+  }
 
   /** Whether any owner is short of this. */
   boolean isShortOf(Shortage shortage);

@@ -115,7 +115,7 @@ final class CommittedStagingTables {
     for (Waiter waiter : List.copyOf(waiters)) {
       if (cluster != null && searched.isDropped(waiter.stage())) {
         waiters.remove(waiter);
-        answer(waiter, gatewayContext.numbering().versionOf(cluster.versionWithAllSaved()));
+        answer(waiter, gatewayContext.numbering().versionOf(cluster.openEpoch()));
       } else if (Writes.hasWaitedTooLong(gatewayContext, movedAtMillis(waiter))) {
         waiters.remove(waiter);
         waiter.result().completeExceptionally(notShownYet());
@@ -300,10 +300,7 @@ final class CommittedStagingTables {
       int rowsMax = Math.max(SHARD_ROWS_MIN, (int) stepRows / shardCount);
       Database.Stretch band = pass.band().orElse(Database.Stretch.WHOLE);
       int stepKeysMax = keysMax;
-      CompletableFuture<List<Tagged>> keys = new CompletableFuture<>();
-      scatterGather.ask(
-          // No shard may answer before it has all that was staged, and views have the last step.
-          Math.max(cluster.versionWithAllSaved(), searched.firstVersion(pass.stagingTable().id())),
+      Question.StagedKeys question =
           new Question.StagedKeys(
               pass.stagingTable().id(),
               pass.kinds(),
@@ -311,9 +308,14 @@ final class CommittedStagingTables {
               rowsMax,
               band.first(),
               band.last(),
-              stepBytesMin(pass, cluster)),
-          keys::complete,
-          keys::completeExceptionally);
+              stepBytesMin(pass, cluster));
+      long firstVersion = searched.firstVersion(pass.stagingTable().id());
+      // No shard may answer before it has all that was staged, and views have the last step.
+      CompletableFuture<List<Tagged>> keys =
+          gatewayContext
+              .inquiries
+              .ask(true)
+              .thenCompose(allSaved -> ask(Math.max(allSaved, firstVersion), question));
       then(
           keys.thenComposeAsync(
               answers ->
@@ -388,6 +390,12 @@ final class CommittedStagingTables {
         keysMax = MoveStep.FIRST_KEYS;
       }
       step();
+    }
+
+    private CompletableFuture<List<Tagged>> ask(long version, Question question) {
+      CompletableFuture<List<Tagged>> answer = new CompletableFuture<>();
+      scatterGather.ask(version, question, answer::complete, answer::completeExceptionally);
+      return answer;
     }
 
     private <T> void then(CompletableFuture<T> step, Consumer<T> next) {

@@ -222,7 +222,7 @@ final class Definitions {
               Optional.ofNullable(gatewayContext.cluster()).map(Cluster::finished).orElse(0L));
       scatterGather.ask(
           reached,
-          new Question.Rows(List.of()),
+          new Question.Governs(),
           _ ->
               entry
                   .result()

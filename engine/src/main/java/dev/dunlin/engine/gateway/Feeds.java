@@ -79,7 +79,7 @@ final class Feeds {
 
   /** The cluster is live again. Notices that it had not logged are lost. */
   void resume(Cluster cluster) {
-    unsureThrough = cluster.versionWithAllSaved() + 1;
+    unsureThrough = cluster.openEpoch() + 1;
     resumedAtMillis = gatewayContext.nowMillis();
     if (!feeds.isEmpty()) {
       cluster.want(unsureThrough + 1);
@@ -161,8 +161,12 @@ final class Feeds {
     }
   }
 
-  List<Integer> routes() {
-    return List.copyOf(feedsByRoute().keySet());
+  void giveUpThrough(long lost) {
+    feeds.values().forEach(feed -> feed.giveUpThrough(lost));
+  }
+
+  void attachAll() {
+    feeds.values().forEach(Feed::attachAll);
   }
 
   private Map<Integer, List<Feed>> feedsByRoute() {

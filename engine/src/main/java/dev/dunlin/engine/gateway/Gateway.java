@@ -20,7 +20,6 @@ import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Question;
 import dev.dunlin.engine.machine.protocol.Shortage;
-import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.engine.replica.resident.Archive;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.membership.Tenure;
@@ -184,10 +183,12 @@ public final class Gateway extends CompositeDatabase {
         context.setCluster(cluster);
         state.rules = cluster.epochCatalog();
         state.live = true;
+        context.mayBeLate = !context.ownsShard();
         scatterGather.resend();
         definitions.resend();
         writes.resend();
         feeds.resume(cluster);
+        context.inquiries.advance();
       }
       writes.finished(cluster.finished());
       backups.loads.advance();
@@ -199,8 +200,18 @@ public final class Gateway extends CompositeDatabase {
       if (context.standstill == null && membership.isInTouch()) {
         context.standstill = new GatewayContext.Standstill(cluster, version);
         state.rules = cluster.epochCatalog();
+        context.mayBeLate = !context.ownsShard();
+        context.inquiries.advance();
         reads.advance();
       }
+    }
+
+    /** A guest's host has answered some {@link Cluster#askVersionWithAllSaved}. */
+    public void heardFromHost() {
+      context.inquiries.advance();
+      reads.advance();
+      feeds.attachAll();
+      acknowledgments.advance();
     }
 
     /** There is a new roster. */
@@ -208,6 +219,7 @@ public final class Gateway extends CompositeDatabase {
       state.standing = new NodeStatus(self.orElse(GatewayState.NO_MEMBER.node()), roster, false, 0);
       self.ifPresent(id -> context.setPlace(new GatewayContext.Place(id, new Ring(roster))));
       boolean isIdle = self.filter(roster::isServing).isEmpty();
+      context.mayBeLate |= !isIdle && !context.ownsShard();
       if (isIdle && state.rules != null) {
         state.rules = null;
         state.gapCount.incrementAndGet();
@@ -239,17 +251,7 @@ public final class Gateway extends CompositeDatabase {
       backups.lost();
     }
 
-    /** Whether clients are given its catalog, which must therefore stay current. */
-    public boolean hasCatalog() {
-      return state.rules != null;
-    }
-
-    /** The routes by which its subscribers get changes. */
-    public List<Integer> feedRoutes() {
-      return feeds.routes();
-    }
-
-    public WriteRoute.Writers writers() {
+    public WriteBatcher writers() {
       return writes.batcher();
     }
 
@@ -281,6 +283,11 @@ public final class Gateway extends CompositeDatabase {
       feeds.arrive(route, epoch, sections);
     }
 
+    /** Some feeds' changes of this epoch or earlier ones will not come. */
+    public void missedFeedsThrough(long epoch) {
+      feeds.giveUpThrough(epoch);
+    }
+
     /** Ends what has waited too long. Called several times a second. */
     public void tick() {
       boolean isInTouch = membership.isInTouch();
@@ -303,6 +310,7 @@ public final class Gateway extends CompositeDatabase {
           cluster != null
               && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE));
       var _ = state.reviewTenure();
+      context.inquiries.advance();
       writes.tick();
       acknowledgments.advance();
       reads.advance();

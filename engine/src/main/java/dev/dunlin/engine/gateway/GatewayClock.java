@@ -7,10 +7,12 @@ import dev.dunlin.engine.machine.protocol.ClusterTime;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The time that a node's statements and sources put into rows. */
 final class GatewayClock {
-  /** No node reads its clock for an epoch until this one has closed the epoch so many before. */
+  /** No node reads its clock for an epoch until every owner has closed the epoch so many before. */
   private static final int READING_LAG_EPOCHS = 2;
 
   private final AgreedTime agreed = new AgreedTime();
@@ -21,7 +23,9 @@ final class GatewayClock {
   private long readAfterMillis;
 
   /** The same will hold for {@link #nextReadAfterMillis} once this epoch has finished. */
-  private long awaitedEpoch = Long.MIN_VALUE;
+  private CompletableFuture<Long> awaitedEpoch = new CompletableFuture<>();
+
+  private @Nullable Cluster askedOf;
 
   private long nextReadAfterMillis;
 
@@ -35,10 +39,13 @@ final class GatewayClock {
   void follow(Cluster cluster) {
     long ownMicros = ownMicros();
     long nowMillis = eventLoop.nowMillis();
-    if (cluster.finished() >= awaitedEpoch) {
-      readAfterMillis = nextReadAfterMillis;
+    boolean hasFinished = cluster.finished() >= awaitedEpoch.getNow(Long.MAX_VALUE);
+    if (hasFinished || !cluster.equals(askedOf)) {
+      readAfterMillis = hasFinished || askedOf == null ? nextReadAfterMillis : readAfterMillis;
       nextReadAfterMillis = nowMillis;
-      awaitedEpoch = cluster.currentEpoch() + READING_LAG_EPOCHS;
+      askedOf = cluster;
+      awaitedEpoch =
+          cluster.learnVersionWithAllSaved().thenApply(open -> open + READING_LAG_EPOCHS);
     }
     agreed.hear(cluster.time(), readAfterMillis, nowMillis);
     if (!cluster.time().equals(ClusterTime.UNKNOWN)) {

@@ -43,6 +43,7 @@ final class GatewayContext {
 
   final Loop eventLoop;
   final Arrivals arrivals;
+  final Inquiries inquiries = new Inquiries(this);
   final Executor queries;
   final Memory memory;
   private final Environment environment;
@@ -82,6 +83,12 @@ final class GatewayContext {
 
   @Nullable Standstill standstill;
 
+  /**
+   * Whether definitions may be reported as done before this node has them: it is a guest, or has
+   * yet to go live as an owner since it was one. Any thread may read it.
+   */
+  volatile boolean mayBeLate;
+
   /** Why this node cannot reach all shards, if it knows that it cannot. Any thread may read it. */
   volatile @Nullable String obstacle;
 
@@ -109,6 +116,11 @@ final class GatewayContext {
       throw unavailable();
     }
     return known;
+  }
+
+  boolean ownsShard() {
+    Place known = place;
+    return known != null && !known.ring().ownedBy(known.self()).isEmpty();
   }
 
   /** Work that any one node could do falls to this one. */

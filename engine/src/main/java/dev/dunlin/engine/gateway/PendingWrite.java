@@ -153,6 +153,15 @@ final class PendingWrite {
   /** Whether its pieces have ever been sent to be saved. */
   boolean mayBeLogged;
 
+  /** What that was before the write route took it, which may give it back unsent. */
+  private boolean wasLoggedBeforeRoute;
+
+  /** Whether a catalog from after its arrival has allowed it. */
+  boolean isConfirmed;
+
+  /** How many of its attempts have been lost. */
+  int lostAttempts;
+
   /** Whether a trial has found pieces that an earlier try has saved, and any that none has. */
   boolean isSettledInPart;
 
@@ -200,6 +209,7 @@ final class PendingWrite {
       GatewayContext gatewayContext,
       CompletableFuture<Database.Saved> result) {
     this.caller = caller;
+    isConfirmed = caller.recheck().isEmpty();
     this.splits = splits;
     this.terms = terms;
     this.onlyDeletes = onlyDeletes;
@@ -259,8 +269,24 @@ final class PendingWrite {
 
   void beginOnRoute(long nowMillis) {
     phase = Phase.SAVING;
+    wasLoggedBeforeRoute = mayBeLogged;
     mayBeLogged = true;
     routedAtMillis = nowMillis;
+  }
+
+  /** The write route has sent none of it on. */
+  void leaveRoute() {
+    mayBeLogged = wasLoggedBeforeRoute;
+  }
+
+  /** What its client is to be told, if the node's present catalog no longer allows it. */
+  Optional<SqlException> objection() {
+    try {
+      caller.recheck().filter(_ -> !isConfirmed).ifPresent(Runnable::run);
+      return Optional.empty();
+    } catch (SqlException error) {
+      return Optional.of(isInDoubt() ? Violations.unknownOutcome(error.getMessage()) : error);
+    }
   }
 
   /**

@@ -56,17 +56,28 @@ final class ReadGateway implements DatabaseReads {
   }
 
   @Override
+  public CompletableFuture<?> catchUp(boolean isForWrite) {
+    return context.mayBeLate
+        ? Futures.<Long>request(result ->
+            context.eventLoop.execute(
+                () -> Futures.relay(context.inquiries.ask(isForWrite), result)))
+        : DatabaseReads.super.catchUp(isForWrite);
+  }
+
+  @Override
   public CompletableFuture<Catalog> confirmCatalog() {
     Query nothing =
         new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
     CompletableFuture<Answer> answered = new CompletableFuture<>();
     context.eventLoop.execute(() -> reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered));
-    return answered.thenApply(answer -> {
-      if (answer.stale()) {
-        throw GatewayContext.unavailable();
-      }
-      return catalog();
-    });
+    return answered.thenCombine(
+        catchUp(false),
+        (answer, _) -> {
+          if (answer.stale()) {
+            throw GatewayContext.unavailable();
+          }
+          return catalog();
+        });
   }
 
   /**

@@ -55,7 +55,7 @@ final class Reads {
    * How long a read waits for the version with every saved write, before it settles for an older
    * one.
    */
-  private static final long FRESH_WAIT_MILLIS = 2_000;
+  static final long FRESH_WAIT_MILLIS = 2_000;
 
   static final long WORK_WAIT_MILLIS = 600_000;
   private static final long FEW_BYTES_MAX = 1 << 10;
@@ -93,6 +93,9 @@ final class Reads {
 
     /** Its last plan, if that took long and fits any version. */
     @Nullable SplitQuery plan;
+
+    /** Completes once this node knows of every write that was saved before the read began. */
+    @Nullable CompletableFuture<?> inquiry;
 
     /** 0 until the cluster is live. */
     long versionWanted;
@@ -213,6 +216,7 @@ final class Reads {
   private void retry(Read read) {
     read.dropParts();
     read.choice = null;
+    read.inquiry = null;
     read.versionWanted = 0;
     waiting.add(read);
   }
@@ -227,6 +231,7 @@ final class Reads {
 
     for (Read read : waiting) {
       read.versionWanted = 0;
+      read.inquiry = null;
       read.claim.reset();
     }
   }
@@ -278,14 +283,16 @@ final class Reads {
   private boolean tryAsk(Read read, Cluster cluster) {
     CatalogVersion catalog = cluster.epochCatalog().catalog();
     if (read.versionWanted == 0) {
-      if (!read.claim.isReached(cluster)) {
+      if (!read.latest && read.inquiry == null) {
+        read.inquiry = cluster.askVersionWithAllSaved();
+      }
+      if (!read.claim.isReached(cluster) || (read.inquiry != null && !read.inquiry.isDone())) {
         return false;
       }
       read.wantedAtMillis = gatewayContext.nowMillis();
       raiseFloor(read, catalog);
       read.versionWanted =
-          Math.max(
-              read.versionMin, read.latest ? cluster.finished() : cluster.versionWithAllSaved());
+          Math.max(read.versionMin, read.latest ? cluster.finished() : cluster.openEpoch());
     }
     cluster.want(read.versionWanted);
     read.indexes = Optional.empty();
@@ -366,7 +373,7 @@ final class Reads {
 
   /** Shards keep past versions only briefly, so the one before the move will not do. */
   private void waitForMove(Read read, Cluster cluster) {
-    long newest = cluster.versionWithAllSaved();
+    long newest = cluster.openEpoch();
     if (cluster.epochCatalog().partialVersions().lastWhole(read.origins, newest) == newest) {
       cluster.want(newest);
     }

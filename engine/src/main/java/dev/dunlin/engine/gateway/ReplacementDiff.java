@@ -116,7 +116,7 @@ final class ReplacementDiff implements AutoCloseable {
     long version =
         later
             .map(LastRows::version)
-            .orElseGet(() -> Math.max(target.firstVersion(), cluster.versionWithAllSaved()));
+            .orElseGet(() -> Math.max(target.firstVersion(), cluster.openEpoch()));
     read(
         later.map(LastRows::view).orElse(live),
         version,

@@ -15,7 +15,9 @@ import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Violations;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,8 +85,16 @@ final class ScatterGather {
 
   private static final long LONG_MILLIS = 200;
 
+  /** A session in which a message was lost has ended by then. */
+  private static final long WITHDRAWAL_MILLIS = 60_000;
+
+  private record Withdrawn(long ticket, long atMillis) {}
+
   private final GatewayContext gatewayContext;
   private final Map<Long, Gather> open = new LinkedHashMap<>();
+
+  /** On a guest, whose questions outlive its session on the shards. The oldest comes first. */
+  private final Deque<Withdrawn> withdrawn = new ArrayDeque<>();
 
   /** The answers that have come and are not done with. Queries give theirs back on any thread. */
   private final RequestMemory.Account held;
@@ -169,12 +179,21 @@ final class ScatterGather {
   /**
    * A version is the same under every roster, so the answers that have come still count, unless
    * their shard has split. Only the others are asked again. A shard cannot go on from a part, so
-   * such a question fails as one would whose version is gone, and its asker starts afresh.
+   * such a question fails as one would whose version is gone, and its asker starts afresh. On a
+   * guest the term may have gone on, so that a first part is lost and its shard waits.
    */
   void resend() {
+    for (Withdrawn each : withdrawn) {
+      requireNonNull(gatewayContext.cluster())
+          .broadcast(
+              new Message.Ask(
+                  gatewayContext.place().self(), each.ticket(), 0, new Question.Withdrawal()));
+    }
     for (long ticket : List.copyOf(open.keySet())) {
       Gather gather = open.get(ticket);
-      if (gather != null && !gather.partsReceived.isEmpty()) {
+      if (gather != null
+          && (!gather.partsReceived.isEmpty()
+              || (gather.overflow != null && gatewayContext.mayBeLate))) {
         failed(ticket, Violations.notKept());
       } else if (gather != null) {
         gather.answers.keySet().removeIf(shard -> !gatewayContext.place().ring().has(shard));
@@ -249,6 +268,11 @@ final class ScatterGather {
   }
 
   void tick() {
+    while (gatewayContext.cluster() != null
+        && !withdrawn.isEmpty()
+        && gatewayContext.nowMillis() - withdrawn.getFirst().atMillis() > WITHDRAWAL_MILLIS) {
+      withdrawn.removeFirst();
+    }
     open.entrySet().stream()
         .filter(entry -> gatewayContext.outageOutlasts(entry.getValue().askedAtMillis))
         .map(Map.Entry::getKey)
@@ -272,6 +296,9 @@ final class ScatterGather {
     Gather gather = close(ticket);
     if (gather != null && gather.question instanceof Question.Rows) {
       send(ticket, gather, new Question.Withdrawal());
+      if (gatewayContext.mayBeLate) {
+        withdrawn.add(new Withdrawn(ticket, gatewayContext.nowMillis()));
+      }
     }
     return gather;
   }

@@ -92,7 +92,7 @@ final class SealPauses {
 
   private void pauseForExpiry(Cluster cluster) {
     PartialVersions partial = cluster.epochCatalog().partialVersions();
-    long epoch = cluster.versionWithAllSaved();
+    long epoch = cluster.openEpoch();
     if (searched.tableDates().retainedFrom().keySet().stream()
         .anyMatch(table -> partial.holdsExpiryOf(table, epoch))) {
       pauseFor(partial.at(epoch), EXPIRY_TURN_MILLIS);

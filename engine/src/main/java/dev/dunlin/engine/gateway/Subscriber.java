@@ -95,6 +95,9 @@ final class Subscriber {
   /** The cluster in which it picked its snapshot's version or began to check its claim. */
   private @Nullable Cluster startedIn;
 
+  /** Completes once this node knows of every write that was saved before it started there. */
+  private @Nullable CompletableFuture<?> inquiry;
+
   private long snapshotVersion = Long.MAX_VALUE;
 
   /**
@@ -138,6 +141,7 @@ final class Subscriber {
     if (!cluster.equals(startedIn)) {
       startedIn = cluster;
       claim.reset();
+      inquiry = null;
       if (given == NO_VERSION && !isSnapshotProven) {
         detach();
       }
@@ -226,7 +230,10 @@ final class Subscriber {
     }
     checkResumable();
     if (given == NO_VERSION) {
-      fetchSnapshot(live.orElseThrow(), cluster.versionWithAllSaved());
+      inquiry = inquiry == null ? cluster.askVersionWithAllSaved() : inquiry;
+      if (inquiry.isDone()) {
+        fetchSnapshot(live.orElseThrow(), cluster.openEpoch());
+      }
     } else if (given >= feedVersion) {
       base = given;
     } else if (large.firstAfter(given) == given + 1) {

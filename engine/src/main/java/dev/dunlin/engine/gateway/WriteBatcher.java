@@ -7,7 +7,6 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Outcome;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
@@ -17,30 +16,33 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
- * A gateway's end of the {@link WriteRoute}. It keeps admitted writes until their epoch's round,
- * and then until every shard has answered that.
+ * A gateway's end of the {@link WriteRoute}. It keeps admitted writes until they are taken as a
+ * batch, and then until every shard has answered the round that it went in.
  */
-final class WriteBatcher implements WriteRoute.Writers {
+public final class WriteBatcher implements WriteRoute.Writers {
   /** It asks for the route until no write has come for this long. */
   private static final long LINGER_MILLIS = 1_000;
 
-  /** What one gateway sends in a round. A relay's message holds that of many. */
-  private static final long ROUND_BYTES_MAX = 4 << 20;
-
   /** With more rows for each shard, a piece is worth its own message and record. */
   private static final int SHARD_ROWS_MAX = 32;
+
+  /** The numbers of batches start anew in each session of a guest. */
+  private static final long NO_BATCH = 0;
 
   /** Takes a write from the batcher. */
   interface Listener {
@@ -56,15 +58,16 @@ final class WriteBatcher implements WriteRoute.Writers {
   private final Listener listener;
   private final Set<PendingWrite> waiting = new LinkedHashSet<>();
 
-  /** The writes of each unanswered round, by their tickets. */
-  private final Map<Long, List<PendingWrite>> rounds = new HashMap<>();
+  /** The writes of each unanswered batch, by their tickets. */
+  private final Map<Long, SequencedMap<Long, PendingWrite>> batches = new HashMap<>();
 
-  /** The round that each write waits to hear of. */
+  /** The batch that each write waits to hear of. */
   private final Map<PendingWrite, Long> sentIn = new HashMap<>();
 
-  /** The unanswered rounds with a write that has been given up. */
-  private final Set<Long> abandonedRounds = new HashSet<>();
+  /** The unanswered batches with a write that has been given up. */
+  private final Set<Long> abandonedBatches = new HashSet<>();
 
+  private long nextTicket;
   private long waitingBytes;
   private long wantedUntilMillis = Long.MIN_VALUE;
   private boolean hasRequested;
@@ -96,11 +99,13 @@ final class WriteBatcher implements WriteRoute.Writers {
   boolean offer(PendingWrite write) {
     wantedUntilMillis = context.nowMillis() + LINGER_MILLIS;
     Cluster cluster = context.cluster();
-    if (!hasRequested || cluster == null || waitingBytes + write.bytes > ROUND_BYTES_MAX) {
+    if (!hasRequested
+        || cluster == null
+        || waitingBytes + write.bytes > WriteRoute.GATEWAY_BYTES_MAX) {
       return false;
     }
     if (waiting.isEmpty()) {
-      cluster.want(cluster.versionWithAllSaved());
+      cluster.wantRound();
     }
     waiting.add(write);
     waitingBytes += write.bytes;
@@ -115,11 +120,11 @@ final class WriteBatcher implements WriteRoute.Writers {
       tellArrivals();
       return true;
     }
-    Long epoch = sentIn.remove(write);
-    if (epoch != null && rounds.containsKey(epoch)) {
-      abandonedRounds.add(epoch);
+    Long batch = sentIn.remove(write);
+    if (batch != null && batches.containsKey(batch)) {
+      abandonedBatches.add(batch);
     }
-    return epoch != null;
+    return batch != null;
   }
 
   /**
@@ -127,13 +132,14 @@ final class WriteBatcher implements WriteRoute.Writers {
    * must wait, since one that is sent by itself could get to the shard first.
    */
   boolean hasAbandonedWrites() {
-    return !abandonedRounds.isEmpty();
+    return !abandonedBatches.isEmpty();
   }
 
   /** Silence means nothing once messages may have been lost. Every write must be sent again. */
   void forgetRounds() {
-    rounds.clear();
-    abandonedRounds.clear();
+    batches.clear();
+    abandonedBatches.clear();
+    sentIn.replaceAll((_, _) -> NO_BATCH);
   }
 
   @Override
@@ -154,30 +160,45 @@ final class WriteBatcher implements WriteRoute.Writers {
   }
 
   @Override
-  public List<Section> take(long epoch, Catalog catalog) {
+  public List<Section> take(long batch, Catalog catalog) {
     if (waiting.isEmpty() || context.cluster() == null || !isInTenure.getAsBoolean()) {
       return List.of();
     }
-    for (PendingWrite write : List.copyOf(waiting)) {
-      if (write.isOrphan(false) || !hasCurrentColumns(write.splits.getFirst().request(), catalog)) {
-        listener.leftOut(write);
-      }
-    }
-    List<PendingWrite> round = List.copyOf(waiting);
+    List.copyOf(waiting).stream()
+        .filter(write -> !mayGo(write, catalog))
+        .forEach(listener::leftOut);
+    List<PendingWrite> writes = List.copyOf(waiting);
     waiting.clear();
     waitingBytes = 0;
     tellArrivals();
-    rounds.put(epoch, round);
-    round.forEach(write -> sentIn.put(write, epoch));
-    return toSections(round);
+    return toSections(batch, writes);
+  }
+
+  /** Checks a batch that a guest's host has returned, and gives what is to be sent again. */
+  public List<Section> takeAgain(long batch, Catalog catalog) {
+    SequencedMap<Long, PendingWrite> returned = batches.remove(batch);
+    abandonedBatches.remove(batch);
+    if (returned == null || context.cluster() == null || !isInTenure.getAsBoolean()) {
+      return List.of();
+    }
+    Predicate<PendingWrite> isKept = write -> sentIn.getOrDefault(write, NO_BATCH) == batch;
+    returned.values().stream()
+        .filter(isKept)
+        .filter(write -> !mayGo(write, catalog))
+        .forEach(listener::leftOut);
+    return toSections(batch, returned.values().stream().filter(isKept).toList());
+  }
+
+  public int sizeOf(long batch) {
+    return requireNonNull(batches.get(batch)).size();
   }
 
   @Override
-  public void answered(long epoch, List<RoutedOutcome> unusual) {
-    List<PendingWrite> round = rounds.remove(epoch);
-    abandonedRounds.remove(epoch);
+  public void answered(long batch, long epoch, List<RoutedOutcome> unusual) {
+    SequencedMap<Long, PendingWrite> writes = batches.remove(batch);
+    abandonedBatches.remove(batch);
     // A gateway that has lost its cluster sends all writes again when it is back.
-    if (round == null || context.cluster() == null) {
+    if (writes == null || context.cluster() == null) {
       return;
     }
     Map<Long, Map<ShardId, Outcome>> byTicket = new HashMap<>();
@@ -186,12 +207,12 @@ final class WriteBatcher implements WriteRoute.Writers {
           .computeIfAbsent(each.ticket(), _ -> new HashMap<>())
           .put(each.shard(), each.outcome());
     }
-    for (int ticket = 0; ticket < round.size(); ticket++) {
-      PendingWrite write = round.get(ticket);
-      if (sentIn.remove(write, epoch)) {
-        listener.answered(write, epoch, byTicket.getOrDefault((long) ticket, Map.of()));
+    writes.forEach((ticket, write) -> {
+      if (sentIn.remove(write, batch)) {
+        write.isConfirmed = true;
+        listener.answered(write, epoch, byTicket.getOrDefault(ticket, Map.of()));
       }
-    }
+    });
   }
 
   /** The pace tells a lone write from several, so the event loop must hear of two at once. */
@@ -199,17 +220,21 @@ final class WriteBatcher implements WriteRoute.Writers {
     context.arrivals.setRoundDue(waiting.size() > 1);
   }
 
-  /** Relays join the rows of one table, so all gateways must send them with the same columns. */
-  private static boolean hasCurrentColumns(Database.Write write, Catalog catalog) {
-    return catalog.find(write.table().id()).orElse(null) instanceof Relation.Table table
-        && RowIds.stored(table).types().equals(write.table().types());
+  private static boolean mayGo(PendingWrite write, Catalog catalog) {
+    Relation.Table table = write.splits.getFirst().request().table();
+    return !write.isOrphan(false)
+        && RoutedRows.typesOf(table.id(), catalog).equals(Optional.of(table.types()))
+        && write.objection().isEmpty();
   }
 
-  private List<Section> toSections(List<PendingWrite> round) {
+  private List<Section> toSections(long batch, List<PendingWrite> writes) {
     Map<RelationId, Relation.Table> tables = new TreeMap<>();
     Map<RelationId, List<RoutedRows.Put>> puts = new HashMap<>();
-    for (int ticket = 0; ticket < round.size(); ticket++) {
-      SplitWrite write = round.get(ticket).splits.getFirst();
+    for (PendingWrite pending : writes) {
+      long ticket = nextTicket++;
+      batches.computeIfAbsent(batch, _ -> new LinkedHashMap<>()).put(ticket, pending);
+      sentIn.put(pending, batch);
+      SplitWrite write = pending.splits.getFirst();
       Relation.Table table = write.request().table();
       tables.put(table.id(), table);
       puts.computeIfAbsent(table.id(), _ -> new ArrayList<>())

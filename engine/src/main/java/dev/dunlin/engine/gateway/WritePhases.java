@@ -12,14 +12,17 @@ import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Outcome;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.engine.machine.shard.Conflicts;
+import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -44,6 +47,9 @@ final class WritePhases {
   /** A write that weighs no more goes on from its trial at once. */
   private static final long LIGHT_BYTES = 64 << 10;
 
+  /** Beside an epoch's length, about what a small commit needs for its sync and its answers. */
+  private static final long FIRST_HOLD_MILLIS = 30;
+
   /** {@code toSave} is what it takes of the budget. */
   private record Sent(
       PendingWrite write,
@@ -60,6 +66,9 @@ final class WritePhases {
 
   /** Those whose keys a large write holds. They ask again at each version. */
   private final List<Blocked> blocked = new ArrayList<>();
+
+  /** Those that wait for this node to catch up with the definitions. */
+  private final Map<PendingWrite, CompletableFuture<?>> unconfirmed = new HashMap<>();
 
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
@@ -163,17 +172,44 @@ final class WritePhases {
       writeAdmission.noteRows(write.tables().getFirst(), write.rowCount());
       return;
     }
-    beginInPieces(write, phase);
+    confirm(write, phase);
+  }
+
+  /** No host checks a piece against its own catalog, so a guest asks first. */
+  private void confirm(PendingWrite write, PendingWrite.Phase phase) {
+    if (write.isConfirmed || !gatewayContext.mayBeLate) {
+      beginInPieces(write, phase);
+      return;
+    }
+    CompletableFuture<?> inquiry = gatewayContext.inquiries.ask(true);
+    unconfirmed.put(write, inquiry);
+    writeAdmission.hold(write, write.bytes);
+    // One that fails leaves the write to its own time limit, which ends in the same tick.
+    var _ =
+        inquiry.thenRun(() -> {
+          if (unconfirmed.remove(write, inquiry)) {
+            writeAdmission.release(write);
+            beginInPieces(write, phase);
+          }
+        });
   }
 
   private void beginInPieces(PendingWrite write, PendingWrite.Phase phase) {
+    Optional<SqlException> objection = write.objection();
+    if (objection.isPresent()) {
+      fail(write, objection.get());
+      return;
+    }
+    write.isConfirmed = true;
     write.begin(phase, gatewayContext.place().ring());
     if (phase == PendingWrite.Phase.TRYING) {
       writeAdmission.hold(write, 0);
     }
     if (phase == PendingWrite.Phase.COMMITTING) {
       writeAdmission.hold(write, write.weight());
-      write.attempt = new Attempt(write, gatewayContext, writeAdmission, attempts, endings);
+      write.attempt =
+          new Attempt(
+              write, holdMillisFor(write), gatewayContext, writeAdmission, attempts, endings);
       write.attempt.start();
     } else if (write.open.isEmpty()) {
       endPhase(write);
@@ -182,6 +218,22 @@ final class WritePhases {
     } else {
       List.copyOf(write.open.keySet()).forEach(shardWrite -> send(write, shardWrite));
     }
+  }
+
+  /**
+   * How long a commit may keep an epoch open for everybody. A guest may stall with no new term, so
+   * a small commit of its gets little time at first, and twice as much after each lost attempt.
+   */
+  private long holdMillisFor(PendingWrite write) {
+    if (!gatewayContext.mayBeLate
+        || write.weight() > LIGHT_BYTES
+        || write.terms.sealing().isPresent()) {
+      return Message.Reserve.HOLD_MILLIS_MAX;
+    }
+    long firstMillis =
+        Sizing.epochMillis(gatewayContext.place().ring().roster()) + FIRST_HOLD_MILLIS;
+    return Math.min(
+        Message.Reserve.HOLD_MILLIS_MAX, firstMillis << Math.min(write.lostAttempts, Short.SIZE));
   }
 
   private void pause(PendingWrite write, Runnable step) {
@@ -391,6 +443,7 @@ final class WritePhases {
     if (batcher.withdraw(write)) {
       writeAdmission.abandon(write.asOnePiece());
     }
+    unconfirmed.remove(write);
     blocked.removeIf(entry -> entry.write().equals(write));
     writeAdmission.release(write);
     if (write.attempt != null) {
@@ -451,7 +504,8 @@ final class WritePhases {
         dropOrphan(write);
       } else {
         withdraw(write);
-        beginInPieces(write, PendingWrite.Phase.SAVING);
+        write.leaveRoute();
+        confirm(write, PendingWrite.Phase.SAVING);
       }
     }
   }
@@ -465,6 +519,7 @@ final class WritePhases {
 
     @Override
     public void lost(PendingWrite write) {
+      write.lostAttempts++;
       begin(write, PendingWrite.Phase.TRYING);
     }
 

@@ -130,7 +130,7 @@ final class Writes {
 
   /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
-    stalls.resumed(requireNonNull(gatewayContext.cluster()).versionWithAllSaved());
+    stalls.resumed(requireNonNull(gatewayContext.cluster()).openEpoch());
     writeAdmission.allowBacklog(gatewayContext.nowMillis());
     registrations.resend();
     paused.clear();
@@ -139,6 +139,7 @@ final class Writes {
       write.mayBeUnheard = write.mayBeLogged;
       if (write.attempt != null && write.attempt.isDeciding()) {
         // Its barrier settles it, under any roster.
+        write.attempt.releaseAll();
         continue;
       }
       if (write.isOrphan(true)) {

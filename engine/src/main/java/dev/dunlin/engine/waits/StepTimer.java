@@ -37,7 +37,7 @@ public final class StepTimer {
   private static final class Epoch {
     long closingSinceMillis = NEVER;
     long heardAtAwakeMillis = NEVER;
-    long closedAtAwakeMillis = NEVER;
+
     long lastEventAwakeMillis = NEVER;
     long pauseMillis;
     long workMillis;
@@ -110,12 +110,13 @@ public final class StepTimer {
     }
   }
 
-  /** A guest has agreed to close an epoch, which this node counts as closed since it asked. */
-  public void guestAgreed(NodeId guest, long epoch) {
-    Epoch timed = unfinished.get(epoch);
-    if (timed != null && timed.closedAtAwakeMillis != NEVER) {
-      note(epoch, guest, Step.CLOSE, awakeMillis.getAsLong() - timed.closedAtAwakeMillis);
-    }
+  /** A guest took so long to get to a barrier. No version waited for it, but its clients did. */
+  public void guestHeard(NodeId guest, long millis) {
+    note(current, guest, Step.CLOSE, millis);
+  }
+
+  public long awakeMillis() {
+    return awakeMillis.getAsLong();
   }
 
   /** A node's exchange message came this long after all others of its first hop. */
@@ -183,7 +184,7 @@ public final class StepTimer {
       currentSinceAwakeMillis = now;
     }
     for (; open < nowOpen; open++) {
-      closing(open).closedAtAwakeMillis = now;
+
       long heardAt = closing(open).heardAtAwakeMillis;
       if (heardAt != NEVER) {
         note(open, self, Step.CLOSE, now - Math.max(heardAt, currentSinceAwakeMillis));

@@ -156,7 +156,7 @@ final class LoneGateway implements Cluster, Loop {
   }
 
   @Override
-  public long versionWithAllSaved() {
+  public long openEpoch() {
     return versionWithAllSaved;
   }
 

@@ -76,7 +76,7 @@ class WriteBatcherTest {
         gateway.start(
             new Mutation.Insert(LoneGateway.keys(1), false), false, Caller.staying(Tenure.FIRST));
     assertThat(gateway.sent).isEmpty();
-    batcher.answered(EPOCH, List.of());
+    batcher.answered(EPOCH, EPOCH, List.of());
     gateway.writes.finished(EPOCH);
     assertThat(gateway.sent).hasSize(1);
   }
@@ -89,9 +89,9 @@ class WriteBatcherTest {
     gateway.changeRoster();
     assertThat(batcher.take(EPOCH + 2, catalog)).hasSize(1);
 
-    batcher.answered(EPOCH, List.of());
+    batcher.answered(EPOCH, EPOCH, List.of());
     assertThat(answer).isNotDone();
-    batcher.answered(EPOCH + 2, List.of());
+    batcher.answered(EPOCH + 2, EPOCH + 2, List.of());
     assertThat(answer.resultNow().version()).isEqualTo(EPOCH + 2);
   }
 

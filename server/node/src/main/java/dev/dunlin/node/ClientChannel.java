@@ -68,6 +68,8 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   // Guarded by this.
   private final Queue<byte[]> waiting = new ArrayDeque<>();
   private int waitingBytes;
+  private long arrivedBytes;
+  private long readBytes;
   private int waitingBytesMax = WAITING_BYTES_ASSURED;
   private boolean ended;
   private long endedAtNanos;
@@ -196,6 +198,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private synchronized void offer(byte[] bytes) {
     if (!ended && bytes.length > 0) {
       waiting.add(bytes);
+      arrivedBytes += bytes.length;
       count(bytes.length);
       adjustReading();
     }
@@ -227,6 +230,16 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   }
 
   @Override
+  public synchronized long arrivedBytes() {
+    return arrivedBytes;
+  }
+
+  @Override
+  public synchronized long readBytes() {
+    return readBytes;
+  }
+
+  @Override
   public synchronized void endInput() {
     endedAtNanos = ended ? endedAtNanos : System.nanoTime();
     ended = true;
@@ -253,6 +266,7 @@ final class ClientChannel extends ChannelInboundHandlerAdapter implements Client
   private synchronized byte @Nullable [] poll() {
     byte[] bytes = waiting.poll();
     if (bytes != null) {
+      readBytes += bytes.length;
       count(-bytes.length);
       if (!ended && !channel.config().isAutoRead()) {
         channel.eventLoop().execute(this::adjustReading);

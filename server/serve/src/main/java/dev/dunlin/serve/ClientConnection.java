@@ -45,6 +45,16 @@ public interface ClientConnection extends Closeable {
     return Caller.Presence.PRESENT;
   }
 
+  /** How many bytes have come from the client, read or not. Any thread may call. */
+  default long arrivedBytes() {
+    return 0;
+  }
+
+  /** How many have been read at most. Any thread may call. */
+  default long readBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Takes no more from the client. What has come can still be read and answered. */
   default void endInput() {}
 

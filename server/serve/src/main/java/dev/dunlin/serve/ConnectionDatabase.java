@@ -14,6 +14,7 @@ import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.rows.room.Turns;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The database as one connection sees it: all that it sends counts as sent in the tenure in which
@@ -22,6 +23,9 @@ import java.util.concurrent.CompletionException;
  */
 final class ConnectionDatabase extends ForwardingDatabase {
   private final ClientConnection connection;
+
+  /** The last catch-up that succeeded began after so many of the client's bytes had come. */
+  private final AtomicLong caughtUpBytes = new AtomicLong(-1);
 
   ConnectionDatabase(Database inner, ClientConnection connection) {
     super(inner);
@@ -36,6 +40,17 @@ final class ConnectionDatabase extends ForwardingDatabase {
   @Override
   public Caller caller() {
     return new Caller(tenure(), connection::presence);
+  }
+
+  /** Statements that came together share one, so that a batch does not wait for each. */
+  @Override
+  public CompletableFuture<?> catchUp(boolean isForWrite) {
+    if (connection.readBytes() <= caughtUpBytes.get()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long arrivedBytes = connection.arrivedBytes();
+    return super.catchUp(isForWrite)
+        .thenRun(() -> caughtUpBytes.accumulateAndGet(arrivedBytes, Math::max));
   }
 
   @Override

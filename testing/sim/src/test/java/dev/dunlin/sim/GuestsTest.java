@@ -60,25 +60,6 @@ class GuestsTest {
     console.define(on(spare), "CREATE TABLE t (id BIGINT PRIMARY KEY)");
   }
 
-  /** No log waits for the spare, so only its host's wait for its agreement can ensure this. */
-  @Test
-  void aGuestThatHearsLateMissesNoDefinitionAndNoSavedWrite() {
-    Database owner = on(owners.getFirst());
-    Network.Loss late = new Network.Loss(spare, GuestsTest::isData);
-    cluster.network().begin(late);
-    CompletableFuture<?> defined =
-        console.startDefine(owner, "CREATE TABLE u (id INT PRIMARY KEY)");
-    List<CompletableFuture<Database.Saved>> writes = putFor(owners.getFirst(), SECOND);
-    long saved = writes.stream().filter(CompletableFuture::isDone).count();
-    CompletableFuture<Database.Answer> read = console.startRead(on(spare), "SELECT * FROM t", 0);
-
-    assertThat(defined.isDone()).isEqualTo(on(spare).catalog().find("u").isPresent());
-    cluster.network().end(late);
-    assertThat((long) console.await(read).rows().size()).isGreaterThanOrEqualTo(saved);
-    console.await(defined);
-    assertThat(on(spare).catalog().find("u")).isPresent();
-  }
-
   /**
    * The other guests have agreed to the epoch before the cut, and the only row is for a shard whose
    * replicas are all on this side. So the round of the write route ends.

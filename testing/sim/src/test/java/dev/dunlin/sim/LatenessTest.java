@@ -65,19 +65,18 @@ class LatenessTest {
     "OWNER,    FREEZE,     90, 1500",
     "OWNER,    KILL,       50,  500",
     "FOLLOWER, SLOW_ROWS,  50,   90",
-    // Its spare loads the event loop on which its host waits for it as a guest, until that rests.
-    "FOLLOWER, SLOW_CPU,  160,  240",
-    "FOLLOWER, SLOW_LINK, 120,  160",
+    "FOLLOWER, SLOW_CPU,   50,   90",
+    "FOLLOWER, SLOW_LINK,  50,   90",
     "FOLLOWER, SLOW_DISK,  50,   90",
-    "FOLLOWER, PAUSES,     90,  500",
-    "FOLLOWER, FREEZE,     90, 1500",
-    "FOLLOWER, KILL,       50,  500",
+    "FOLLOWER, PAUSES,     50,   90",
+    "FOLLOWER, FREEZE,     50,   90",
+    "FOLLOWER, KILL,       50,   90",
     "SPARE,    SLOW_CPU,   50,   90",
-    "SPARE,    SLOW_LINK, 120,  160",
+    "SPARE,    SLOW_LINK,  50,   90",
     "SPARE,    SLOW_DISK,  50,   90",
-    "SPARE,    PAUSES,     90,  500",
-    "SPARE,    FREEZE,     90, 1500",
-    "SPARE,    KILL,       50,  500",
+    "SPARE,    PAUSES,     50,   90",
+    "SPARE,    FREEZE,     50,   90",
+    "SPARE,    KILL,       50,   90",
   })
   void aBystanderGetsItsResultsInTime(
       Victim victim, Harm harm, long medianMillisMax, long longestMillisMax) {
@@ -94,6 +93,7 @@ class LatenessTest {
 
     bystander.requireRightResults();
     Bystander.Waits waits = bystander.waitsSince(startMicros);
+
     Invariant.BYSTANDERS_ARE_NOT_KEPT_WAITING.require(
         waits.medianMillis() <= medianMillisMax && waits.longestMillis() <= longestMillisMax,
         () -> "%s of a %s gave %s".formatted(harm, victim, waits));

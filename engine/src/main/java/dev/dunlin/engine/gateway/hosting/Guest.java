@@ -2,57 +2,221 @@ package dev.dunlin.engine.gateway.hosting;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Section;
+import dev.dunlin.engine.api.VersionWaits;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.Watches;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.machine.protocol.Routes;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What a host knows of one guest. */
+/**
+ * A host's end of one session with a guest.
+ *
+ * <p>What the guest has not asked for is <em>pushed</em>: barriers, the status and feeds. Only a
+ * window of that may be on its way, so a guest that never keeps up costs its host no more. Barriers
+ * then wait in the {@link CatalogHistory}, only the newest status is sent, and feeds are left out.
+ */
 final class Guest {
-  enum Phase {
-    /** It has yet to speak in this term. */
-    SILENT,
-    /** It gets the catalog, serves nobody, and holds nothing up. */
-    CATCHING_UP,
-    /** No epoch closes without it. */
-    SERVING
-  }
+  private record Pushed(long number, int bytes) {}
+
+  /** A barrier that was sent, by which the guest's lateness is timed. */
+  private record Probe(long number, long sentAtMillis) {}
 
   final NodeId node;
   final HostLink<ToHost> link;
+  final GuestWrites writes = new GuestWrites();
 
-  /** Who waits for each of its next notes. */
-  final Deque<Consumer<Batch>> noteReaders = new ArrayDeque<>();
+  /** Who waits for each of its next notes. Empty tells that none will come. */
+  final Deque<Consumer<Optional<Batch>>> noteReaders = new ArrayDeque<>();
 
-  Phase phase = Phase.SILENT;
+  private final CatalogHistory catalogHistory;
+  private final LongSupplier awakeMillis;
+  private final long windowBytes;
+  private final Deque<Pushed> pushed = new ArrayDeque<>();
+  private long pushedBytes;
+  private @Nullable Probe probe;
 
-  /** The first epoch whose barrier it neither has nor has been sent. */
-  long nextBarrier;
+  /** The first epoch whose barrier it neither has nor has been sent, or 0 until it has attached. */
+  private long nextBarrier;
+
+  private ToHost.Progress progress = new ToHost.Progress(0, Long.MIN_VALUE, 0, false);
 
   /** The last that it was sent. */
-  @Nullable HostStatus status;
+  private @Nullable HostStatus status;
 
-  /** What it is to be asked as soon as it has been sent all barriers. */
-  ToGuest.@Nullable Close unsentClose;
+  private boolean awaitsStatus;
 
-  long askedEpoch;
-  long readyEpoch;
+  /** The last epoch of which a delivery was left out, until it has been told so. */
+  private long missedEpoch;
 
-  /** Its answer for {@link #readyEpoch}. */
-  ToHost.Ready ready = new ToHost.Ready(List.of(), 0, false, 0, List.of());
+  private @Nullable Watches watches;
+  private Set<Integer> feedRoutes = Set.of();
 
-  Guest(NodeId node, HostLink<ToHost> link) {
+  Guest(
+      NodeId node,
+      HostLink<ToHost> link,
+      CatalogHistory catalogHistory,
+      LongSupplier awakeMillis,
+      long windowBytes) {
     this.node = node;
     this.link = link;
+    this.catalogHistory = catalogHistory;
+    this.awakeMillis = awakeMillis;
+    this.windowBytes = windowBytes;
   }
 
-  void send(ToGuest message) {
-    link.send(message::write);
+  void attach(ToHost.Attach attach) {
+    nextBarrier = attach.current();
   }
 
-  /** Until its first answer, it may be waiting for any feed that shards send again. */
-  boolean follows(int route) {
-    return readyEpoch == 0 || ready.feedRoutes().contains(route);
+  /** Whether it has been sent a status, and so may serve clients. */
+  boolean isServing() {
+    return status != null;
+  }
+
+  /** Whether the next barrier that it needs is no longer kept. */
+  boolean needsCheckpoint() {
+    return nextBarrier > 0 && catalogHistory.barrierOf(nextBarrier).isEmpty();
+  }
+
+  boolean hasRoom() {
+    return pushedBytes < windowBytes;
+  }
+
+  /** Returns how long it took to get to the timed barrier, if it has now. */
+  OptionalLong hear(ToHost.Progress newest) {
+    progress = newest;
+    while (!pushed.isEmpty() && pushed.getFirst().number() < newest.takenCount()) {
+      pushedBytes -= pushed.removeFirst().bytes();
+    }
+    Probe timed = probe;
+    if (timed == null || timed.number() >= newest.takenCount()) {
+      return OptionalLong.empty();
+    }
+    probe = null;
+    return OptionalLong.of(awakeMillis.getAsLong() - timed.sentAtMillis());
+  }
+
+  void inquire() {
+    awaitsStatus = true;
+  }
+
+  boolean requestsRoute() {
+    return progress.requestsRoute() || writes.waitingCount() > 0;
+  }
+
+  /** Its clock, if it read that after the barrier of two epochs before this one. */
+  Optional<Instant> clockFor(long epoch) {
+    return progress.current() >= epoch - 1
+        ? Optional.of(Instant.ofEpochSecond(progress.clockSeconds()))
+        : Optional.empty();
+  }
+
+  /** Sends what it lacks, if it has room. */
+  void advance(HostStatus newest, VersionWaits waits) {
+    if (!hasRoom() || !sendBarriers()) {
+      return;
+    }
+    if (missedEpoch > 0) {
+      push(new ToGuest.Missed(missedEpoch));
+      missedEpoch = 0;
+    }
+    if (awaitsStatus || !newest.equals(status)) {
+      // Its earlier hosts have told it of its lateness until this session.
+      long blamedMillis = waits.takeCloseMillis(node);
+      push(new ToGuest.Status(newest, link.takenCount(), isServing() ? blamedMillis : 0));
+      status = newest;
+      awaitsStatus = false;
+    }
+  }
+
+  /** Its subscribers fetch the versions that are left out. */
+  void feed(int route, long epoch, List<Section> sections) {
+    if (sections.isEmpty() && !follows(route, epoch)) {
+      return;
+    }
+    if (hasRoom() && sendBarriers()) {
+      push(new ToGuest.Delivery(route, epoch, sections));
+    } else {
+      missedEpoch = Math.max(missedEpoch, epoch);
+    }
+  }
+
+  /**
+   * Sends what it has asked for, which its own limits bound. If that cannot follow the barriers, it
+   * is dropped, since the session is about to end.
+   */
+  void answer(ToGuest message) {
+    if (isServing() && sendBarriers()) {
+      var _ = link.send(message::write);
+    }
+  }
+
+  void askNote(Message.Ask ask, Consumer<Optional<Batch>> reader) {
+    noteReaders.add(reader);
+    push(new ToGuest.AskNote(ask));
+  }
+
+  void offer(ToGuest.Checkpoint checkpoint) {
+    if (!isServing() && needsCheckpoint() && nextBarrier <= checkpoint.cut()) {
+      push(checkpoint);
+      nextBarrier = checkpoint.cut() + 1;
+      var _ = sendBarriers();
+    }
+  }
+
+  /** Says whether it has now been sent all. */
+  private boolean sendBarriers() {
+    if (nextBarrier == 0 || needsCheckpoint()) {
+      return false;
+    }
+    for (; nextBarrier < catalogHistory.current(); nextBarrier++) {
+      if (probe == null && isServing()) {
+        probe = new Probe(link.sentCount(), awakeMillis.getAsLong());
+      }
+      push(
+          new ToGuest.Barrier(
+              nextBarrier,
+              catalogHistory.barrierOf(nextBarrier).orElseThrow(),
+              catalogHistory.digestAt(nextBarrier + 1).orElseThrow()));
+    }
+    return true;
+  }
+
+  private void push(ToGuest message) {
+    Pushed sent = new Pushed(link.sentCount(), link.send(message::write));
+    pushed.add(sent);
+    pushedBytes += sent.bytes();
+  }
+
+  /** The logged wishes tell, since the guest itself may not have heard of them yet. */
+  @SuppressWarnings("ReferenceEquality") // The watches are the same object until they change.
+  private boolean follows(int route, long epoch) {
+    Optional<EpochCatalog> rules =
+        catalogHistory.rulesAt(Math.min(epoch, catalogHistory.current()));
+    if (rules.isEmpty() || route == Routes.feedOf(Routes.SWITCH_STAGE)) {
+      return true;
+    }
+    if (watches != rules.get().watches()) {
+      watches = rules.get().watches();
+      feedRoutes =
+          watches.byRelation().values().stream()
+              .filter(watched -> watched.pushTo().contains(node))
+              .map(watched -> Routes.feedOf(watched.stage()))
+              .collect(Collectors.toSet());
+    }
+    return feedRoutes.contains(route);
   }
 }

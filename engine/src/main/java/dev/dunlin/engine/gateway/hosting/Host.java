@@ -5,11 +5,12 @@ import static dev.dunlin.core.MalformedException.require;
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
@@ -24,58 +25,83 @@ import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.plan.Catalog;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.BiConsumer;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * An owner's work for its guests, in one routing term. It passes them the barriers and what the
- * trees have for them, and adds their writes and clocks to its own. The other end is a {@link
+ * trees have for them, and passes on their writes, requests and clocks. The other end is a {@link
  * HostedCluster}.
  *
- * <p>This node closes an epoch only after each serving guest has agreed, which that does once it
- * has the epoch's catalog. So the cluster is never more than one epoch ahead of a guest, just as
- * with an owner, and all that a gateway concludes from that holds on a guest too.
+ * <p>Nothing here waits for a guest, so a guest may be any number of epochs behind. It knows only
+ * that its host is not, and asks that whenever a promise depends on it.
  */
 public final class Host implements Gateways {
-  private final List<Guest> guests;
+  /** The ways to the other nodes. */
+  public interface Outbox {
+    /** Returns the message's size in bytes. */
+    int sendToGuest(NodeId guest, Consumer<WireWriter> body);
+
+    void sendToOwner(ShardId shard, Message.FromGuest request);
+
+    /** {@code roster} is that under which the guest's session began. */
+    void broadcast(Message.Ask ask, long roster);
+  }
+
+  /** All guests' windows together stay well under what would make the host hold back its rows. */
+  private static final int WINDOWS_IN_CONGESTION = 8;
+
+  private final NodeId self;
+  private final Departures departures;
+  private final Outbox out;
   private final WriteRoute.Writers ownWriters;
   private final LocalShards localShards;
   private final CatalogHistory catalogHistory;
-  private final Loop eventLoop;
+  private final Environment environment;
   private final Cluster cluster;
   private final StepTimer steps;
   private final VersionWaits waits;
 
-  private long dueEpoch;
-  private long askedEpoch;
+  /** Those with a session. */
+  private final Map<NodeId, Guest> guests = new TreeMap<>();
+
+  private final Map<NodeId, Long> lastSessions = new HashMap<>();
+
+  /** Its guests at the start of the term, until each has attached or left. */
+  private final Set<NodeId> unaware;
+
   private boolean isReadingCheckpoint;
   private volatile boolean abandoned;
 
   /** {@code cluster} is what this node's own gateway uses. */
   public Host(
-      List<NodeId> guestNodes,
-      BiConsumer<NodeId, Consumer<WireWriter>> network,
+      NodeId self,
+      Departures departures,
+      Outbox out,
       WriteRoute.Writers ownWriters,
       LocalShards localShards,
-      Loop eventLoop,
+      Environment environment,
       StepTimer steps,
       VersionWaits waits,
       Cluster cluster) {
-    guests =
-        guestNodes.stream()
-            .map(node ->
-                new Guest(node, new HostLink<>(body -> network.accept(node, body), ToHost::read)))
-            .toList();
+    this.self = self;
+    this.departures = departures;
+    this.out = out;
     this.ownWriters = ownWriters;
     this.localShards = localShards;
-    this.eventLoop = eventLoop;
+    this.environment = environment;
     this.cluster = cluster;
     this.steps = steps;
     this.waits = waits;
     catalogHistory = localShards.catalogHistory();
+    unaware = new HashSet<>(departures.hosts().guestsOf(self));
   }
 
   public void abandon() {
@@ -86,79 +112,117 @@ public final class Host implements Gateways {
     return !guests.isEmpty();
   }
 
-  /** Whether it is known which guests serve. Until then the term must not begin. */
-  public boolean haveAllAttached() {
-    for (Guest guest : guests) {
-      if (guest.phase == Guest.Phase.SILENT) {
-        return false;
-      }
+  /**
+   * Whether all its guests know that they are guests. One that has yet to learn of this term may
+   * take itself for an owner, and so its catalog for current.
+   */
+  public boolean areAllAware() {
+    return unaware.isEmpty();
+  }
+
+  /** A roster no longer names this guest's process, or no longer lets it serve. */
+  public void left(NodeId node) {
+    unaware.remove(node);
+    endSession(node);
+  }
+
+  /** Drops a guest's writes that no round has taken. It sends them again in its next session. */
+  public void endSession(NodeId node) {
+    Guest guest = guests.remove(node);
+    if (guest != null) {
+      HostLink.sendEnd(guest.link.session, wireTo(node));
+      guest.noteReaders.forEach(reader -> reader.accept(Optional.empty()));
     }
-    return true;
   }
 
   public void receive(NodeId from, WireReader in) {
-    Optional<Guest> sender = guests.stream().filter(each -> each.node.equals(from)).findFirst();
-    require(sender.isPresent(), "its sender is no guest of this node");
-    Guest guest = sender.orElseThrow();
+    long session = in.readLong();
+    if (session > lastSessions.getOrDefault(from, 0L)) {
+      beginSession(from, session);
+    }
+    Guest guest = guests.get(from);
+    if (guest == null || guest.link.session != session) {
+      HostLink.sendEnd(session, wireTo(from));
+      return;
+    }
     guest.link.receive(in);
-    for (ToHost message = guest.link.poll(); message != null; message = guest.link.poll()) {
+    for (ToHost message = guest.link.poll();
+        message != null && guest.equals(guests.get(from));
+        message = guest.link.poll()) {
       handle(guest, message);
     }
   }
 
+  private void beginSession(NodeId node, long session) {
+    endSession(node);
+    lastSessions.put(node, session);
+    if (departures.hosts().hostOf(node).equals(self)
+        && !departures.hasLeft(node, HostLink.rosterOf(session))) {
+      guests.put(
+          node,
+          new Guest(
+              node,
+              new HostLink<>(session, wireTo(node), ToHost::read),
+              catalogHistory,
+              steps::awakeMillis,
+              environment.memory().congestedBytes() / WINDOWS_IN_CONGESTION));
+    }
+  }
+
+  private HostLink.Wire wireTo(NodeId guest) {
+    return body -> out.sendToGuest(guest, body);
+  }
+
   private void handle(Guest guest, ToHost message) {
+    long roster = HostLink.rosterOf(guest.link.session);
     switch (message) {
-      case ToHost.Attach(long current, boolean isServing) -> {
-        guest.nextBarrier = current;
-        // Its earlier hosts have told it of that.
-        var _ = waits.takeCloseMillis(guest.node);
-        guest.phase = isServing ? Guest.Phase.SERVING : Guest.Phase.CATCHING_UP;
+      case ToHost.Attach attach when departures.isSeated(guest.node, attach.process()) -> {
+        guest.attach(attach);
+        unaware.remove(guest.node);
       }
-      case ToHost.CaughtUp _ -> guest.phase = Guest.Phase.SERVING;
-      case ToHost.Ready ready -> {
-        guest.ready = ready;
-        guest.readyEpoch = guest.askedEpoch;
-        steps.guestAgreed(guest.node, guest.readyEpoch);
+      case ToHost.Attach _ -> endSession(guest.node);
+      case ToHost.Progress progress ->
+          guest.hear(progress).ifPresent(millis -> steps.guestHeard(guest.node, millis));
+      case ToHost.Inquiry _ -> guest.inquire();
+      case ToHost.Writes writes -> {
+        if (!guest.writes.offer(writes, catalogHistory)) {
+          guest.answer(new ToGuest.Returned(writes.batch()));
+        }
       }
+      case ToHost.Request(ShardId shard, Message request) ->
+          out.sendToOwner(shard, new Message.FromGuest(guest.node, roster, request));
+      case ToHost.Broadcast(Message.Ask ask) -> out.broadcast(ask, roster);
       case ToHost.WantVersion(long version) -> cluster.want(version);
       case ToHost.WantSafeCut(long epochMin) -> cluster.wantSafeCut(epochMin);
       case ToHost.WantDiskForDeletes _ -> cluster.wantDiskForDeletes();
       case ToHost.Log log -> cluster.log(log.controlRecord());
       case ToHost.Note(Batch rows) -> {
         require(!guest.noteReaders.isEmpty(), "nobody has asked for it");
-        guest.noteReaders.removeFirst().accept(rows);
+        guest.noteReaders.removeFirst().accept(Optional.of(rows));
       }
+    }
+  }
+
+  /** Passes on an encoded reply. A guest with no session asks again in its next. */
+  public void reply(NodeId to, Bytes reply) {
+    Guest guest = guests.get(to);
+    if (guest != null) {
+      guest.answer(new ToGuest.Reply(reply));
     }
   }
 
   /** Sends each guest what it lacks. Call at the end of every turn. */
   public void advance(HostStatus status) {
-    for (Guest guest : guests) {
-      if (sendBarriers(guest)) {
-        if (!status.equals(guest.status)) {
-          guest.status = status;
-          guest.send(new ToGuest.Status(status));
-        }
-        if (guest.unsentClose != null) {
-          guest.send(guest.unsentClose);
-          guest.unsentClose = null;
-        }
-      }
-    }
-  }
-
-  /** Says whether the guest has now been sent all. */
-  private boolean sendBarriers(Guest guest) {
-    for (; guest.nextBarrier < catalogHistory.current(); guest.nextBarrier++) {
-      Optional<List<Bytes>> notices = catalogHistory.barrierOf(guest.nextBarrier);
-      if (notices.isEmpty()) {
+    for (Guest guest : List.copyOf(guests.values())) {
+      if (!guest.needsCheckpoint()) {
+        guest.advance(status, waits);
+      } else if (guest.isServing()) {
+        // Its gateway will miss epochs, which it takes into account only between sessions.
+        endSession(guest.node);
+      } else if (guest.hasRoom()) {
         readCheckpoint();
-        return false;
       }
-      long digest = catalogHistory.digestAt(guest.nextBarrier + 1).orElseThrow();
-      guest.send(new ToGuest.Barrier(guest.nextBarrier, notices.get(), digest));
     }
-    return true;
   }
 
   private void readCheckpoint() {
@@ -171,81 +235,56 @@ public final class Host implements Gateways {
 
   /** Passes on the guests' parts of a round that has ended, and returns this node's own. */
   public List<Section> share(int route, long epoch, List<Section> sections) {
-    List<Section> rest = sections;
-    for (Guest guest : guests) {
+    for (Guest guest : guests.values()) {
       Section.Target target = new Section.ToNode(guest.node);
-      if (guest.phase == Guest.Phase.SERVING
-          && (route == Routes.WRITE_OUTCOMES || guest.follows(route))) {
-        List<Section> part = rest.stream().filter(each -> each.target().equals(target)).toList();
-        // A feed's changes make sense only under their epoch's catalog. Subscribers fetch the rest.
-        if (sendBarriers(guest) || route == Routes.WRITE_OUTCOMES) {
-          guest.send(new ToGuest.Delivery(route, epoch, part));
+      List<Section> part = sections.stream().filter(each -> each.target().equals(target)).toList();
+      if (route != Routes.WRITE_OUTCOMES) {
+        guest.feed(route, epoch, part);
+      } else {
+        List<Long> batches = guest.writes.answered(epoch);
+        if (!batches.isEmpty()) {
+          guest.answer(new ToGuest.Answered(batches, epoch, part));
         }
       }
-      rest = rest.stream().filter(each -> !each.target().equals(target)).toList();
     }
-    return rest;
+    return sections.stream()
+        .filter(each -> !(each.target() instanceof Section.ToNode to) || to.node().equals(self))
+        .toList();
   }
 
-  /** Gives {@code done} the guests' answers to a question that every node answers for itself. */
+  /**
+   * Gives {@code done} the guests' answers to a question that every node answers for itself. Those
+   * that are far behind are left out.
+   */
   public void collectNotes(Message.Ask ask, Consumer<List<Tagged>> done) {
     List<Guest> asked =
-        guests.stream().filter(guest -> guest.phase == Guest.Phase.SERVING).toList();
-    List<Tagged> notes = new ArrayList<>();
+        guests.values().stream().filter(guest -> guest.isServing() && guest.hasRoom()).toList();
+    List<Optional<Tagged>> notes = new ArrayList<>();
     if (asked.isEmpty()) {
-      done.accept(notes);
+      done.accept(List.of());
     }
     for (Guest guest : asked) {
-      guest.noteReaders.add(rows -> {
-        notes.add(Tagged.of(guest.node.number(), rows));
-        if (notes.size() == asked.size()) {
-          done.accept(notes);
-        }
-      });
-      guest.send(new ToGuest.AskNote(ask));
+      guest.askNote(
+          ask,
+          note -> {
+            notes.add(note.map(rows -> Tagged.of(guest.node.number(), rows)));
+            if (notes.size() == asked.size()) {
+              done.accept(notes.stream().flatMap(Optional::stream).toList());
+            }
+          });
     }
-  }
-
-  @Override
-  public boolean agreeToClose(long epoch, boolean takesWrites) {
-    boolean agree = true;
-    for (Guest guest : guests) {
-      if (epoch > dueEpoch && guest.phase == Guest.Phase.SERVING) {
-        guest.unsentClose =
-            new ToGuest.Close(
-                epoch,
-                takesWrites,
-                catalogHistory.digestAt(epoch).orElseThrow(),
-                waits.takeCloseMillis(guest.node));
-        guest.askedEpoch = epoch;
-        askedEpoch = epoch;
-      }
-      agree &= guest.readyEpoch == guest.askedEpoch;
-    }
-    dueEpoch = epoch;
-    return agree;
-  }
-
-  @Override
-  public long askedEpoch() {
-    return askedEpoch;
   }
 
   @Override
   public List<Instant> guestClocksAt(long epoch) {
-    return guests.stream()
-        .filter(guest -> guest.readyEpoch == epoch)
-        .map(guest -> Instant.ofEpochSecond(guest.ready.clockSeconds()))
-        .toList();
+    return guests.values().stream().flatMap(guest -> guest.clockFor(epoch).stream()).toList();
   }
 
   @Override
   public boolean requestRoute() {
-    return ownWriters.requestRoute()
-        || guests.stream().anyMatch(guest -> guest.ready.requestsRoute());
+    return ownWriters.requestRoute() || guests.values().stream().anyMatch(Guest::requestsRoute);
   }
 
-  /** A busy guest is taken to have as many as in the last epoch. */
   @Override
   public void admitArrivals() {
     ownWriters.admitArrivals();
@@ -254,8 +293,8 @@ public final class Host implements Gateways {
   @Override
   public int waitingCount() {
     int count = ownWriters.waitingCount();
-    for (Guest guest : guests) {
-      count += guest.ready.isBusy() ? guest.ready.writeCount() : 0;
+    for (Guest guest : guests.values()) {
+      count += guest.writes.waitingCount();
     }
     return count;
   }
@@ -263,17 +302,17 @@ public final class Host implements Gateways {
   @Override
   public List<Section> take(long epoch, Catalog catalog) {
     List<Section> all = new ArrayList<>(ownWriters.take(epoch, catalog));
-    for (Guest guest : guests) {
-      if (guest.readyEpoch == epoch) {
-        all.addAll(guest.ready.writes());
-      }
+    for (Guest guest : guests.values()) {
+      all.addAll(
+          guest.writes.take(
+              epoch, catalogHistory, batch -> guest.answer(new ToGuest.Returned(batch))));
     }
     return all;
   }
 
   @Override
-  public void answered(long epoch, List<RoutedOutcome> unusual) {
-    ownWriters.answered(epoch, unusual);
+  public void answered(long batch, long epoch, List<RoutedOutcome> unusual) {
+    ownWriters.answered(batch, epoch, unusual);
   }
 
   private final class CheckpointReader implements Checkpoints.Reader<SortedMap<Long, List<Batch>>> {
@@ -285,24 +324,20 @@ public final class Host implements Gateways {
 
     @Override
     public void done(SortedMap<Long, List<Batch>> stores) {
-      eventLoop.execute(() -> {
-        isReadingCheckpoint = false;
-        for (Guest guest : guests) {
-          if (!abandoned
-              && guest.nextBarrier <= cut
-              && catalogHistory.barrierOf(guest.nextBarrier).isEmpty()) {
-            guest.send(new ToGuest.Checkpoint(cut, stores));
-            guest.nextBarrier = cut + 1;
-            var _ = sendBarriers(guest);
-          }
-        }
-      });
+      environment
+          .eventLoop()
+          .execute(() -> {
+            isReadingCheckpoint = false;
+            if (!abandoned) {
+              guests.values().forEach(guest -> guest.offer(new ToGuest.Checkpoint(cut, stores)));
+            }
+          });
     }
 
     /** The next turn reads a later one. */
     @Override
     public void gone() {
-      eventLoop.execute(() -> isReadingCheckpoint = false);
+      environment.eventLoop().execute(() -> isReadingCheckpoint = false);
     }
 
     @Override

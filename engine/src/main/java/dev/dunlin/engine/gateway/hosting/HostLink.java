@@ -6,32 +6,62 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of the conversation of a guest and its host, in one routing term. It gives each message
- * once and in order, which the network does not promise. A message that is lost ends the term.
+ * One end of a <em>session</em> between a guest and its host. It gives each message once and in
+ * order, which the network does not promise. A message that is lost ends the session, and the guest
+ * begins another.
+ *
+ * <p>A message starts with its session's number, and then its own. A guest's sessions have rising
+ * numbers, whose upper half is that of the roster under which they began.
  */
 final class HostLink<M> {
-  private final Consumer<Consumer<WireWriter>> network;
+  /** Sends a message to the other end, and gives its size in bytes. */
+  interface Wire extends ToIntFunction<Consumer<WireWriter>> {}
+
+  /** In place of a message's number, it says that the host has ended the session. */
+  private static final long ENDED = -1;
+
+  final long session;
+  private final Wire wire;
   private final Function<WireReader, M> reader;
   private final Map<Long, M> arrived = new HashMap<>();
   private long sentCount;
   private long takenCount;
+  private boolean isEnded;
 
-  HostLink(Consumer<Consumer<WireWriter>> network, Function<WireReader, M> reader) {
-    this.network = network;
+  HostLink(long session, Wire wire, Function<WireReader, M> reader) {
+    this.session = session;
+    this.wire = wire;
     this.reader = reader;
   }
 
-  void send(Consumer<WireWriter> message) {
-    long number = sentCount++;
-    network.accept(out -> message.accept(out.writeLong(number)));
+  static long sessionOf(long roster, int attempt) {
+    return roster << Integer.SIZE | Integer.toUnsignedLong(attempt);
   }
 
+  static long rosterOf(long session) {
+    return session >>> Integer.SIZE;
+  }
+
+  static void sendEnd(long session, Wire wire) {
+    var _ = wire.applyAsInt(out -> out.writeLong(session).writeLong(ENDED));
+  }
+
+  /** Returns the message's size in bytes. */
+  int send(Consumer<WireWriter> message) {
+    long number = sentCount++;
+    return wire.applyAsInt(out -> message.accept(out.writeLong(session).writeLong(number)));
+  }
+
+  /** Takes what follows the session's number. */
   void receive(WireReader in) {
     long number = in.readLong();
-    if (number >= takenCount) {
+    if (number == ENDED) {
+      isEnded = true;
+    } else if (number >= takenCount) {
       arrived.put(number, reader.apply(in));
     }
   }
@@ -43,5 +73,17 @@ final class HostLink<M> {
       takenCount++;
     }
     return next;
+  }
+
+  boolean isEnded() {
+    return isEnded;
+  }
+
+  long sentCount() {
+    return sentCount;
+  }
+
+  long takenCount() {
+    return takenCount;
   }
 }

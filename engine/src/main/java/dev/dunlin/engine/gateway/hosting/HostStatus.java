@@ -14,11 +14,13 @@ import java.util.TreeMap;
  * What a host knows of the {@link Cluster} from its own shards, and a guest cannot.
  *
  * @param isLive whether the host's own gateway may serve
+ * @param openEpoch the epoch that the host has open, if it is live
  * @param stillVersion the version that can be read, if the cluster stands still
  * @param finishedByStage how far each stage of the plan is. Empty unless some lag
  */
 public record HostStatus(
     boolean isLive,
+    long openEpoch,
     OptionalLong stillVersion,
     long finished,
     Map<Integer, Long> finishedByStage,
@@ -28,7 +30,8 @@ public record HostStatus(
     ClusterTime time,
     long bytesCausedByRow) {
   static final HostStatus UNKNOWN =
-      new HostStatus(false, OptionalLong.empty(), 0, Map.of(), 0, false, 0, ClusterTime.UNKNOWN, 0);
+      new HostStatus(
+          false, 0, OptionalLong.empty(), 0, Map.of(), 0, false, 0, ClusterTime.UNKNOWN, 0);
 
   /** With no more epochs unfinished, the stages' progress is not worth a message for each step. */
   private static final int USUAL_LAG_EPOCHS = 3;
@@ -38,6 +41,7 @@ public record HostStatus(
     boolean lags = shards.catalogHistory().current() - finished > USUAL_LAG_EPOCHS;
     return new HostStatus(
         isLive,
+        isLive ? cluster.openEpoch() : 0,
         epochs.stillVersion(),
         finished,
         lags ? finishedByStage(shards) : Map.of(),
@@ -54,7 +58,7 @@ public record HostStatus(
   }
 
   void write(WireWriter out) {
-    out.writeBoolean(isLive).writeBoolean(stillVersion.isPresent());
+    out.writeBoolean(isLive).writeLong(openEpoch).writeBoolean(stillVersion.isPresent());
     stillVersion.ifPresent(out::writeLong);
     out.writeLong(finished)
         .writeMap(
@@ -72,6 +76,7 @@ public record HostStatus(
   static HostStatus read(WireReader in) {
     return new HostStatus(
         in.readBoolean(),
+        in.readLong(),
         in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty(),
         in.readLong(),
         in.readMap(WireReader::readInt, WireReader::readLong),

@@ -1,7 +1,7 @@
 package dev.dunlin.engine.gateway.hosting;
 
-import static dev.dunlin.core.Invariants.check;
-
+import dev.dunlin.core.Bytes;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
@@ -17,37 +17,48 @@ import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
-import dev.dunlin.engine.machine.protocol.RoutedOutcome;
-import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.protocol.Shortage;
-import dev.dunlin.engine.replica.epoch.WriteRoute;
+import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.overlay.Roster;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster as the gateway of a guest sees it, through its {@link Host}, in one routing term.
+ * The cluster as the gateway of a guest sees it, through one session with its {@link Host}.
  *
  * <pre>
- * catching up   it applies the host's checkpoint and barriers, and no epoch waits for it
- * admitted      it has said that it has caught up, or it has served in the last term
- * live          an epoch has closed with its agreement, and its host is live
+ * attaching   it applies the host's checkpoint and barriers
+ * waiting     the host is live, and has named its open epoch
+ * live        every shard has closed that epoch, so no write of an earlier session is still on the
+ *             write route, where a later one could pass it
  * </pre>
  */
 public final class HostedCluster implements Cluster {
-  /** The ways to the other nodes. */
+  /** The way to the other nodes. */
   public interface Outbox {
-    void sendToHost(Consumer<WireWriter> body);
-
-    void sendToOwner(ShardId shard, Message message);
-
-    void broadcast(Message.Ask ask);
+    /** Returns the message's size in bytes. */
+    int sendToHost(Consumer<WireWriter> body);
 
     /** See {@link Cluster#reachMajority}. */
-    BooleanSupplier reachMajority(HostedCluster cluster);
+    BooleanSupplier reachMajority(
+        Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, LongSupplier answeredEpoch);
   }
+
+  /** The host needs its clock, and answers it even if the end of the session was lost. */
+  private static final long PROGRESS_MILLIS_MAX = 400;
+
+  /** Well under any host's window. */
+  private static final int UNREPORTED_BYTES_MAX = 16 << 10;
+
+  private static final int BATCHES_IN_SLACK = 10;
 
   private final Environment environment;
   private final LocalShards localShards;
@@ -56,21 +67,31 @@ public final class HostedCluster implements Cluster {
   private final VersionWaits waits;
   private final Outbox out;
   private final HostLink<ToGuest> link;
+  private final BatchSender batches;
+
+  /** Each is answered by a status from after the host took the message with its number. */
+  private final NavigableMap<Long, CompletableFuture<Long>> inquiries = new TreeMap<>();
 
   private HostStatus status = HostStatus.UNKNOWN;
-  private boolean isAdmitted;
+  private long answeredCount;
+  private boolean isInquiryQueued;
   private boolean isLoading;
   private boolean abandoned;
 
-  /** The first and the last epoch that it has agreed to close. */
-  private long firstReadyEpoch = Long.MAX_VALUE;
-
-  private long readyEpoch;
-  private long answeredEpoch;
+  private long firstOpenEpoch = Long.MAX_VALUE;
+  private long openEpoch;
+  private long reportedEpoch;
+  private long reportedAtMillis;
+  private long unreportedBytes;
   private long wantedVersion;
+  private long toldVersion;
   private long wantedSafeCut;
 
+  /** {@code attempt} counts this process's sessions under the roster. */
   public HostedCluster(
+      Roster roster,
+      long process,
+      int attempt,
       Environment environment,
       LocalShards localShards,
       VersionWaits waits,
@@ -82,28 +103,36 @@ public final class HostedCluster implements Cluster {
     this.gateway = gateway;
     this.out = out;
     catalogHistory = localShards.catalogHistory();
-    link = new HostLink<>(out::sendToHost, ToGuest::read);
-    isAdmitted = gateway.hasCatalog();
-    send(new ToHost.Attach(catalogHistory.current(), isAdmitted));
+    link =
+        new HostLink<>(
+            HostLink.sessionOf(roster.number(), attempt), out::sendToHost, ToGuest::read);
+    batches =
+        new BatchSender(
+            environment.eventLoop(),
+            gateway.writers(),
+            catalogHistory,
+            Sizing.slackMillis(roster) / BATCHES_IN_SLACK,
+            this::send);
+    send(new ToHost.Attach(process, catalogHistory.current()));
+    reportProgress();
   }
 
   public void abandon() {
     abandoned = true;
+    batches.abandon();
   }
 
-  /** The last epoch for which this node may have sent writes on the write route. */
-  public long sentEpoch() {
-    return readyEpoch;
-  }
-
-  /** The last epoch whose round of the write route all shards have answered. */
-  public long answeredEpoch() {
-    return answeredEpoch;
+  /** Whether the host has ended the session. */
+  public boolean isEnded() {
+    return link.isEnded();
   }
 
   public void receive(WireReader in) {
-    link.receive(in);
-    advance();
+    if (in.readLong() == link.session) {
+      unreportedBytes += in.remaining();
+      link.receive(in);
+      advance();
+    }
   }
 
   /** Takes the host's messages that are next in order, and lets the gateway go on. */
@@ -112,10 +141,20 @@ public final class HostedCluster implements Cluster {
       handle(message);
     }
     gateway.decided(catalogHistory);
-    if (status.isLive() && catalogHistory.current() > firstReadyEpoch) {
+    if (status.isLive() && catalogHistory.current() > firstOpenEpoch) {
       gateway.advanced(this);
+      if (gateway.writers().waitingCount() > 0) {
+        batches.sendSoon();
+      }
     }
     status.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
+    answerInquiries();
+    tellWantedVersion();
+    if (catalogHistory.current() > reportedEpoch
+        || unreportedBytes > UNREPORTED_BYTES_MAX
+        || environment.eventLoop().nowMillis() - reportedAtMillis >= PROGRESS_MILLIS_MAX) {
+      reportProgress();
+    }
   }
 
   private @Nullable ToGuest poll() {
@@ -132,19 +171,26 @@ public final class HostedCluster implements Cluster {
         }
         catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
       }
-      case ToGuest.Status(HostStatus newest) -> adopt(newest);
-      case ToGuest.Close close -> agreeTo(close);
+      case ToGuest.Status(HostStatus newest, long takenCount, long blamedMillis) -> {
+        adopt(newest);
+        answeredCount = takenCount;
+        waits.addOwnAsGuest(blamedMillis);
+      }
       case ToGuest.Delivery(int route, long epoch, List<Section> sections) -> {
-        if (route == Routes.WRITE_OUTCOMES) {
-          answeredEpoch = Math.max(answeredEpoch, epoch);
-          gateway
-              .writers()
-              .answered(
-                  epoch,
-                  sections.stream().flatMap(each -> RoutedOutcome.allIn(each).stream()).toList());
-        } else {
-          gateway.fed(route, epoch, sections);
+        openEpoch = Math.max(openEpoch, epoch + 1);
+        gateway.fed(route, epoch, sections);
+      }
+      case ToGuest.Missed(long epoch) -> {
+        openEpoch = Math.max(openEpoch, epoch + 1);
+        gateway.missedFeedsThrough(epoch);
+      }
+      case ToGuest.Answered answered -> batches.answered(answered);
+      case ToGuest.Returned(long batch) -> batches.returned(batch);
+      case ToGuest.Reply(Bytes encoded) -> {
+        if (!(Message.read(new WireReader(encoded.array())) instanceof Message.Reply reply)) {
+          throw new MalformedException("it is not for a node that owns no shard");
         }
+        gateway.reply(reply);
       }
       case ToGuest.AskNote(Message.Ask ask) -> send(new ToHost.Note(gateway.note(ask.question())));
     }
@@ -177,46 +223,48 @@ public final class HostedCluster implements Cluster {
 
   private void adopt(HostStatus newest) {
     if (newest.isLive() && (newest.safeCut() > status.safeCut() || !status.isLive())) {
+      // A commit must see its barrier before that is forgotten.
+      gateway.decided(catalogHistory);
       // With no shard of its own, it always has time for those that it may inherit.
       localShards.allowWarming(true);
       localShards.safe(newest.safeCut());
     }
     status = newest;
-    if (!isAdmitted) {
-      isAdmitted = true;
-      send(new ToHost.CaughtUp());
-      want(catalogHistory.current() + 1);
+    openEpoch = Math.max(openEpoch, newest.openEpoch());
+    if (newest.isLive() && firstOpenEpoch == Long.MAX_VALUE) {
+      firstOpenEpoch = newest.openEpoch();
+      want(firstOpenEpoch);
     }
   }
 
-  private void agreeTo(ToGuest.Close close) {
-    long epoch = close.epoch();
-    long current = catalogHistory.current();
-    check(epoch == current, "a guest was asked to close epoch %d in epoch %d", epoch, current);
-    catalogHistory.checkShared(epoch, own -> own == close.digest());
-    waits.addOwnAsGuest(close.blamedMillis());
-    WriteRoute.Writers writers = gateway.writers();
-    writers.admitArrivals();
-    firstReadyEpoch = Math.min(firstReadyEpoch, epoch);
-    readyEpoch = epoch;
-    int writeCount = writers.waitingCount();
-    ToHost.Ready ready =
-        new ToHost.Ready(
-            close.takesWrites() ? writers.take(epoch, epochCatalog().catalog()) : List.of(),
-            writeCount,
-            writers.requestRoute(),
-            environment.calendar().instant().getEpochSecond(),
-            gateway.feedRoutes());
-    send(ready);
-    if (ready.isBusy()) {
-      wantedVersion = Math.max(wantedVersion, epoch + 1);
-    } else if (writers.waitingCount() > 0) {
-      want(epoch + 1);
+  private void answerInquiries() {
+    if (inquiries.isEmpty()
+        || inquiries.firstKey() >= answeredCount
+        || !(status.isLive() || status.stillVersion().isPresent())) {
+      return;
     }
+    while (!inquiries.isEmpty() && inquiries.firstKey() < answeredCount) {
+      inquiries.pollFirstEntry().getValue().complete(openEpoch());
+    }
+    gateway.heardFromHost();
+  }
+
+  private void reportProgress() {
+    reportedEpoch = catalogHistory.current();
+    reportedAtMillis = environment.eventLoop().nowMillis();
+    unreportedBytes = 0;
+    send(
+        new ToHost.Progress(
+            link.takenCount(),
+            reportedEpoch,
+            environment.calendar().instant().getEpochSecond(),
+            gateway.writers().requestRoute()));
   }
 
   private void send(ToHost message) {
-    link.send(message::write);
+    if (!abandoned) {
+      var _ = link.send(message::write);
+    }
   }
 
   @Override
@@ -250,23 +298,56 @@ public final class HostedCluster implements Cluster {
     return Math.max(finished(), Math.min(version, catalogHistory.current() - 1));
   }
 
-  /** No epoch closes without this node, so no later one has had an input applied. */
   @Override
-  public long versionWithAllSaved() {
-    return readyEpoch + 1;
+  public long openEpoch() {
+    return Math.max(openEpoch, catalogHistory.current());
+  }
+
+  /** All who ask in one turn of the event loop share a message. */
+  @Override
+  public CompletableFuture<Long> askVersionWithAllSaved() {
+    if (!isInquiryQueued) {
+      isInquiryQueued = true;
+      environment
+          .eventLoop()
+          .execute(() -> {
+            isInquiryQueued = false;
+            send(new ToHost.Inquiry());
+          });
+    }
+    return learnVersionWithAllSaved();
   }
 
   @Override
+  public CompletableFuture<Long> learnVersionWithAllSaved() {
+    return inquiries.computeIfAbsent(link.sentCount(), _ -> new CompletableFuture<>());
+  }
+
+  /** A batch that is about to go will show it sooner than an inquiry. */
+  @Override
   public BooleanSupplier reachMajority() {
-    return out.reachMajority(this);
+    return out.reachMajority(
+        this,
+        batches.isDue() ? this::learnVersionWithAllSaved : this::askVersionWithAllSaved,
+        batches.nextAnsweredEpoch());
   }
 
   @Override
   public void want(long version) {
-    if (version > Math.max(wantedVersion, readyEpoch)) {
-      wantedVersion = version;
-      send(new ToHost.WantVersion(version));
+    wantedVersion = Math.max(wantedVersion, version);
+    tellWantedVersion();
+  }
+
+  private void tellWantedVersion() {
+    if (wantedVersion > toldVersion && wantedVersion >= openEpoch() && !batches.isBusy()) {
+      toldVersion = wantedVersion;
+      send(new ToHost.WantVersion(wantedVersion));
     }
+  }
+
+  @Override
+  public void wantRound() {
+    batches.sendSoon();
   }
 
   @Override
@@ -319,12 +400,12 @@ public final class HostedCluster implements Cluster {
 
   @Override
   public void sendToOwner(ShardId shard, Message message) {
-    out.sendToOwner(shard, message);
+    send(new ToHost.Request(shard, message));
   }
 
   @Override
   public void broadcast(Message.Ask ask) {
-    out.broadcast(ask);
+    send(new ToHost.Broadcast(ask));
   }
 
   @Override

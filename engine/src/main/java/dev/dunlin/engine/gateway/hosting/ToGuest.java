@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** What a host says to a guest. */
+/** What a host says to a guest. Each message follows all barriers that the host has had. */
 sealed interface ToGuest {
   /** The stores of control records at a completed checkpoint, for a guest that is far behind. */
   record Checkpoint(long cut, SortedMap<Long, List<Batch>> stores) implements ToGuest {}
@@ -25,20 +25,28 @@ sealed interface ToGuest {
    */
   record Barrier(long epoch, List<Bytes> notices, long digest) implements ToGuest {}
 
-  record Status(HostStatus status) implements ToGuest {}
-
   /**
-   * This epoch is due, whose rules have this digest on the host. The guest answers with {@link
-   * ToHost.Ready}.
+   * The host's status, which also answers all that the guest has asked about it.
    *
-   * @param blamedMillis how long versions have waited for the guest above all, since it was last
-   *     told
+   * @param takenCount how many of the guest's messages the host had taken by then
+   * @param blamedMillis how long the guest was the latest of all nodes, since it was last told
    */
-  record Close(long epoch, boolean takesWrites, long digest, long blamedMillis)
-      implements ToGuest {}
+  record Status(HostStatus status, long takenCount, long blamedMillis) implements ToGuest {}
 
-  /** A round of a feed, or of the outcomes of writes, has ended with this for the guest. */
+  /** A round of a feed has ended with this for the guest. */
   record Delivery(int route, long epoch, List<Section> sections) implements ToGuest {}
+
+  /** The guest was too far behind for some deliveries, of this epoch at the latest. */
+  record Missed(long epoch) implements ToGuest {}
+
+  /** These batches of writes went in an epoch's round, which every shard has answered. */
+  record Answered(List<Long> batches, long epoch, List<Section> unusual) implements ToGuest {}
+
+  /** A definition has come since the guest checked this batch, so none of it was sent on. */
+  record Returned(long batch) implements ToGuest {}
+
+  /** An encoded {@link Message.Reply}, which the host passes on unread. */
+  record Reply(Bytes message) implements ToGuest {}
 
   /** Some gateway asks all nodes for their sessions or their notes. */
   record AskNote(Message.Ask ask) implements ToGuest {}
@@ -57,19 +65,24 @@ sealed interface ToGuest {
               .writeLong(barrier.epoch())
               .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array()))
               .writeLong(barrier.digest());
-      case Status(HostStatus status) -> status.write(out.writeByte(2));
-      case Close(long epoch, boolean takesWrites, long digest, long blamedMillis) ->
-          out.writeByte(3)
-              .writeLong(epoch)
-              .writeBoolean(takesWrites)
-              .writeLong(digest)
-              .writeLong(blamedMillis);
+      case Status(HostStatus status, long takenCount, long blamedMillis) -> {
+        status.write(out.writeByte(2));
+        out.writeLong(takenCount).writeLong(blamedMillis);
+      }
+      case Missed(long epoch) -> out.writeByte(3).writeLong(epoch);
       case Delivery(int route, long epoch, List<Section> sections) ->
           out.writeByte(4)
               .writeInt(route)
               .writeLong(epoch)
               .writeList(sections, SectionCodec::write);
       case AskNote(Message.Ask ask) -> ask.write(out.writeByte(5));
+      case Answered(List<Long> batches, long epoch, List<Section> unusual) ->
+          out.writeByte(6)
+              .writeList(batches, (batch, to) -> to.writeLong(batch))
+              .writeLong(epoch)
+              .writeList(unusual, SectionCodec::write);
+      case Returned(long batch) -> out.writeByte(7).writeLong(batch);
+      case Reply(Bytes message) -> out.writeByte(8).writeBytes(message.array());
     }
   }
 
@@ -84,15 +97,14 @@ sealed interface ToGuest {
       case 1 ->
           new Barrier(
               in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong());
-      case 2 -> new Status(HostStatus.read(in));
-      case 3 -> new Close(in.readLong(), in.readBoolean(), in.readLong(), in.readLong());
+      case 2 -> new Status(HostStatus.read(in), in.readLong(), in.readLong());
+      case 3 -> new Missed(in.readLong());
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));
-      case 5 -> {
-        if (!(Message.read(in) instanceof Message.Ask ask)) {
-          throw new MalformedException("it holds no question");
-        }
-        yield new AskNote(ask);
-      }
+      case 5 -> new AskNote(Message.readQuestion(in));
+      case 6 ->
+          new Answered(in.readList(WireReader::readLong), in.readLong(), SectionCodec.readAll(in));
+      case 7 -> new Returned(in.readLong());
+      case 8 -> new Reply(new Bytes(in.readBytes()));
       default -> throw new MalformedException("unknown kind of message for a guest " + tag);
     };
   }

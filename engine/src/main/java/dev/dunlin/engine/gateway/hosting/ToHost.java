@@ -4,44 +4,47 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.tree.SectionCodec;
 import java.util.List;
 
 /** What a guest says to its host. */
 sealed interface ToHost {
   /**
-   * Begins the term.
+   * Begins a session.
    *
    * @param current the first epoch whose barrier the guest lacks
-   * @param isServing whether it has served clients until now, so that no epoch may close without it
    */
-  record Attach(long current, boolean isServing) implements ToHost {}
-
-  /** A guest that was not serving has the host's catalog now. Epochs wait for it from here on. */
-  record CaughtUp() implements ToHost {}
+  record Attach(long process, long current) implements ToHost {}
 
   /**
-   * The epoch that the host has asked about may close.
+   * How far the guest has got. It follows each barrier, and nobody waits for it.
    *
-   * @param writes its part of the epoch's round of the write route
-   * @param writeCount how many writes were waiting
-   * @param feedRoutes the routes by which its subscribers get changes
+   * @param takenCount how many of the host's messages it has taken
+   * @param current the first epoch whose barrier it lacked when it read its clock
    */
-  record Ready(
-      List<Section> writes,
-      int writeCount,
-      boolean requestsRoute,
-      long clockSeconds,
-      List<Integer> feedRoutes)
-      implements ToHost {
-    /** More writes are likely to come, so the host wants the next epoch without being told. */
-    boolean isBusy() {
-      return writeCount > 1;
-    }
-  }
+  record Progress(long takenCount, long current, long clockSeconds, boolean requestsRoute)
+      implements ToHost {}
+
+  /** Asks for a {@link ToGuest.Status} at once. */
+  record Inquiry() implements ToHost {}
+
+  /**
+   * A batch of writes for the next round of the write route.
+   *
+   * @param madeIn the epoch by whose catalog the guest has checked them
+   * @param isConfirmed whether that catalog is known to be from after their arrival
+   */
+  record Writes(long batch, long madeIn, boolean isConfirmed, int writeCount, List<Section> rows)
+      implements ToHost {}
+
+  record Request(ShardId shard, Message message) implements ToHost {}
+
+  record Broadcast(Message.Ask ask) implements ToHost {}
 
   record WantVersion(long version) implements ToHost {}
 
@@ -56,36 +59,45 @@ sealed interface ToHost {
 
   default void write(WireWriter out) {
     switch (this) {
-      case Attach(long current, boolean isServing) ->
-          out.writeByte(0).writeLong(current).writeBoolean(isServing);
-      case CaughtUp _ -> out.writeByte(1);
-      case Ready ready ->
+      case Attach(long process, long current) ->
+          out.writeByte(0).writeLong(process).writeLong(current);
+      case Progress progress ->
+          out.writeByte(1)
+              .writeLong(progress.takenCount())
+              .writeLong(progress.current())
+              .writeLong(progress.clockSeconds())
+              .writeBoolean(progress.requestsRoute());
+      case Writes writes ->
           out.writeByte(2)
-              .writeList(ready.writes(), SectionCodec::write)
-              .writeInt(ready.writeCount())
-              .writeBoolean(ready.requestsRoute())
-              .writeLong(ready.clockSeconds())
-              .writeInts(ready.feedRoutes());
+              .writeLong(writes.batch())
+              .writeLong(writes.madeIn())
+              .writeBoolean(writes.isConfirmed())
+              .writeInt(writes.writeCount())
+              .writeList(writes.rows(), SectionCodec::write);
       case WantVersion(long version) -> out.writeByte(3).writeLong(version);
       case WantSafeCut(long epochMin) -> out.writeByte(4).writeLong(epochMin);
       case WantDiskForDeletes _ -> out.writeByte(5);
       case Log log -> out.writeByte(6).writeBytes(log.controlRecord().encode());
       case Note(Batch rows) -> BatchCodec.write(rows, out.writeByte(7));
+      case Inquiry _ -> out.writeByte(8);
+      case Request(ShardId shard, Message message) ->
+          message.write(out.writeByte(9).writeInt(shard.number()));
+      case Broadcast(Message.Ask ask) -> ask.write(out.writeByte(10));
     }
   }
 
   static ToHost read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
-      case 0 -> new Attach(in.readLong(), in.readBoolean());
-      case 1 -> new CaughtUp();
+      case 0 -> new Attach(in.readLong(), in.readLong());
+      case 1 -> new Progress(in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
       case 2 ->
-          new Ready(
-              SectionCodec.readAll(in),
-              in.readInt(),
-              in.readBoolean(),
+          new Writes(
               in.readLong(),
-              in.readInts());
+              in.readLong(),
+              in.readBoolean(),
+              in.readInt(),
+              SectionCodec.readAll(in));
       case 3 -> new WantVersion(in.readLong());
       case 4 -> new WantSafeCut(in.readLong());
       case 5 -> new WantDiskForDeletes();
@@ -96,6 +108,9 @@ sealed interface ToHost {
         yield new Log(controlRecord);
       }
       case 7 -> new Note(BatchCodec.read(in));
+      case 8 -> new Inquiry();
+      case 9 -> new Request(new ShardId(in.readInt()), Message.read(in));
+      case 10 -> new Broadcast(Message.readQuestion(in));
       default -> throw new MalformedException("unknown kind of message for a host " + tag);
     };
   }

@@ -52,8 +52,15 @@ public sealed interface Message {
     }
   }
 
-  /** Keep an epoch open for a write, until a Conclude or a Release of this ticket. */
-  record Reserve(ShardId shard, NodeId gateway, long ticket) implements Message {}
+  /**
+   * Keep an epoch open for a write, until a Conclude or a Release of this ticket.
+   *
+   * @param holdMillis how long the epoch may stay open for it, once it is due
+   */
+  record Reserve(ShardId shard, NodeId gateway, long ticket, long holdMillis) implements Message {
+    /** Counted from the write's last piece, whether or not the epoch is due. */
+    public static final long HOLD_MILLIS_MAX = 10_000;
+  }
 
   /**
    * Log this {@link Command.Prepare} in an epoch, and keep that one open in place of an earlier.
@@ -74,6 +81,9 @@ public sealed interface Message {
 
   /** An Ask that goes to one shard alone. */
   record AskOne(ShardId shard, Ask ask) implements Message {}
+
+  /** A guest's request, which counts unless the guest has left since this roster. */
+  record FromGuest(NodeId guest, long roster, Message request) implements Message {}
 
   /** Answers an Append or a Try. */
   record Written(long ticket, Outcome outcome) implements Reply {}
@@ -138,6 +148,8 @@ public sealed interface Message {
               .writeList(answered.rows(), Tagged::write)
               .writeInt(answered.part())
               .writeBoolean(answered.isLast());
+      case FromGuest(NodeId guest, long roster, Message request) ->
+          request.write(out.writeByte(14).writeInt(guest.number()).writeLong(roster));
       case Failed failed -> failed.error().write(out.writeByte(6).writeLong(failed.ticket()));
     }
   }
@@ -163,13 +175,7 @@ public sealed interface Message {
               in.readInt(),
               in.readBoolean());
       case 6 -> new Failed(in.readLong(), SqlException.read(in));
-      case 7 -> {
-        ShardId shard = new ShardId(in.readInt());
-        if (in.readByte() != 3) {
-          throw new MalformedException("a question for one shard holds no question");
-        }
-        yield new AskOne(shard, readAsk(in));
-      }
+      case 7 -> new AskOne(new ShardId(in.readInt()), readQuestion(in));
       case 8 -> readReserve(in);
       case 9 -> new AppendIn(readReserve(in), in.readLong(), new Bytes(in.readBytes()));
       case 10 -> readRelease(in);
@@ -182,18 +188,29 @@ public sealed interface Message {
               in.readLong(),
               new RelationId(in.readInt()),
               in.readLong());
+      case 14 -> new FromGuest(new NodeId(in.readInt()), in.readLong(), read(in));
       default -> throw new MalformedException("unknown message " + tag);
     };
+  }
+
+  /** Reads a message that must be an {@link Ask}. */
+  static Ask readQuestion(WireReader in) {
+    if (in.readByte() != 3) {
+      throw new MalformedException("it holds no question");
+    }
+    return readAsk(in);
   }
 
   private static WireWriter writeReserve(Reserve reserve, WireWriter out) {
     return out.writeInt(reserve.shard().number())
         .writeInt(reserve.gateway().number())
-        .writeLong(reserve.ticket());
+        .writeLong(reserve.ticket())
+        .writeLong(reserve.holdMillis());
   }
 
   private static Reserve readReserve(WireReader in) {
-    return new Reserve(new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong());
+    return new Reserve(
+        new ShardId(in.readInt()), new NodeId(in.readInt()), in.readLong(), in.readLong());
   }
 
   private static WireWriter writeRelease(Release release, WireWriter out) {

@@ -135,6 +135,9 @@ public sealed interface Question {
    */
   record Written(List<RelationId> tables, long after) implements Question {}
 
+  /** Whether the version's definitions govern each owner and its guests. The answer has no rows. */
+  record Governs() implements Question {}
+
   /** What each operator costs. */
   record Uses() implements Question {}
 
@@ -176,6 +179,7 @@ public sealed interface Question {
           out.writeByte(120)
               .writeList(written.tables(), RelationId::write)
               .writeLong(written.after());
+      case Governs _ -> out.writeByte(24);
       case Uses _ -> out.writeByte(21);
       case Withdrawal _ -> out.writeByte(22);
       case History history -> out.writeByte(2).writeList(history.ranges(), ChangeRange::write);
@@ -213,6 +217,7 @@ public sealed interface Question {
               in.readMap(WireReader::readLong, WireReader::readLong));
       case 81 -> new SourcePlace(in.readInt(), in.readLong());
       case 120 -> new Written(in.readList(RelationId::read), in.readLong());
+      case 24 -> new Governs();
       case 21 -> new Uses();
       case 22 -> new Withdrawal();
       default -> throw new MalformedException("unknown question " + tag);

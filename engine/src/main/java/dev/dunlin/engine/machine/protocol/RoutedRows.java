@@ -13,14 +13,18 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -37,7 +41,7 @@ public record RoutedRows(RelationId table, Batch rows) {
   private static final int SEQUENCE = 3;
   private static final int ADDED_COLUMNS = 4;
 
-  /** One write's rows. Its ticket is unique among its gateway's writes of the epoch. */
+  /** One write's rows. Its ticket is unique among its gateway's writes. */
   public record Put(long ticket, WriteId id, Batch rows) {}
 
   /** The section in which a gateway sends some writes to the shards of their keys. */
@@ -67,6 +71,13 @@ public record RoutedRows(RelationId table, Batch rows) {
         new Section.ByKey(table.primaryKey()),
         Section.NO_FOLD,
         rows.withColumns(Lists.concat(rows.columns(), added)));
+  }
+
+  /** Relays join the rows of one table, so all gateways must send them with these types. */
+  public static Optional<List<Type>> typesOf(RelationId table, Catalog catalog) {
+    return catalog.find(table).orElse(null) instanceof Relation.Table found
+        ? Optional.of(RowIds.stored(found).types())
+        : Optional.empty();
   }
 
   public static RoutedRows of(Section section) {

@@ -144,7 +144,7 @@ final class Answers {
                     : List.of();
             case Question.Uses _ -> List.of(Tagged.of(0, Uses.ofShard(flow.uses())));
             // The event loop has those.
-            case Question.Notes _, Question.Sessions _ -> List.of();
+            case Question.Governs _, Question.Notes _, Question.Sessions _ -> List.of();
             case Question.History history -> history(history, epochCatalog, allowance);
             case Question.Difference difference -> difference(difference, version, epochCatalog);
           });

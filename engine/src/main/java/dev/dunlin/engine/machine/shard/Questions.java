@@ -101,6 +101,10 @@ final class Questions {
     catchUps.giveUpBefore(version);
   }
 
+  void dropAllOf(NodeId gateway) {
+    drop(ask -> ask.gateway().equals(gateway));
+  }
+
   void dropAll() {
     drop(_ -> true);
   }

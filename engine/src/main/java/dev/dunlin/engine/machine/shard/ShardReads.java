@@ -1,5 +1,6 @@
 package dev.dunlin.engine.machine.shard;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
@@ -40,6 +41,11 @@ public final class ShardReads {
         ask(ask, allowance);
       }
     });
+  }
+
+  /** Stops the reads of a gateway that has left. */
+  public void dropAllOf(NodeId gateway) {
+    turns.submit(() -> questions.dropAllOf(gateway));
   }
 
   /** See {@link ShardFlow#finishedByStage}. */

@@ -2,6 +2,7 @@ package dev.dunlin.engine.replica.epoch;
 
 import static dev.dunlin.core.Invariants.check;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
@@ -133,6 +134,11 @@ public final class Closer {
     reservations.release(release);
   }
 
+  /** A guest has left, and will release nothing. */
+  public void forget(NodeId gateway) {
+    reservations.forget(gateway);
+  }
+
   void callForCutIfDue() {
     Shard first = ring.shard(localShards.owned().getFirst().id());
     double turn = (double) ring.indexOf(first.first()) / ring.roster().shards().size();
@@ -143,11 +149,6 @@ public final class Closer {
       }
       log.append(first.id(), ControlRecords.toLog(first, new Command.Cut().encode()));
     }
-  }
-
-  /** A log may have closed the current epoch already, in this routing term or the last. */
-  private boolean isOpen(long epoch) {
-    return localShards.owned().stream().anyMatch(shard -> log.openEpoch(shard.id()) == epoch);
   }
 
   /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
@@ -180,13 +181,7 @@ public final class Closer {
       boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
-    boolean due =
-        dueAtMillis <= pace.nowMillis()
-            || writeRoute.sentEpoch() == current
-            || gateways.askedEpoch() == current;
-    if (due && isOpen(current) && !gateways.agreeToClose(current, writeRoute.isUnsent(current))) {
-      return Long.MAX_VALUE;
-    }
+    boolean due = dueAtMillis <= pace.nowMillis() || writeRoute.sentEpoch() == current;
     if (due && writeRoute.isUnsent(current)) {
       // The epoch takes no more of this node's writes, so the next one's time starts now.
       pace.closed(current);

@@ -19,14 +19,18 @@ import java.util.function.Consumer;
  * <p>No promise to clients rests on this: an attempt that misses its epoch saves nothing.
  */
 final class Reservations {
-  /** A gateway that fails takes a new roster, so this only keeps a bug from stopping epochs. */
-  private static final long KEPT_MILLIS_MAX = 10_000;
 
   private record Key(ShardId shard, long ticket) {}
 
   private record Asker(ShardId shard, NodeId gateway) {}
 
-  private record Promise(long epoch, long endsAtMillis) {}
+  private record Promise(Message.Reserve request, long epoch, long madeAtMillis) {
+    long endsAtMillis(long dueSinceMillis) {
+      return Math.min(
+          madeAtMillis + Message.Reserve.HOLD_MILLIS_MAX,
+          Math.max(madeAtMillis, dueSinceMillis) + request.holdMillis());
+    }
+  }
 
   private record Early(long epoch, Bytes piece) {}
 
@@ -36,6 +40,8 @@ final class Reservations {
 
   /** The last epoch that was due, and had to stay open. */
   private long overdue;
+
+  private long overdueSinceMillis;
 
   /** The first epoch that a new piece may go into. It must not pass a piece that came before it. */
   long firstFor(ShardId shard, long openEpoch) {
@@ -62,8 +68,7 @@ final class Reservations {
     if (request.ticket() > lastTickets.getOrDefault(asker, Long.MIN_VALUE)) {
       lastTickets.put(asker, request.ticket());
       promises.put(
-          new Key(request.shard(), request.ticket()),
-          new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
+          new Key(request.shard(), request.ticket()), new Promise(request, epoch, nowMillis));
     }
   }
 
@@ -74,7 +79,7 @@ final class Reservations {
   void moveTo(Message.Reserve request, long epoch, long nowMillis) {
     promises.computeIfPresent(
         new Key(request.shard(), request.ticket()),
-        (_, _) -> new Promise(epoch, nowMillis + KEPT_MILLIS_MAX));
+        (_, _) -> new Promise(request, epoch, nowMillis));
   }
 
   /** A release may pass its request on the way, which then counts as a late copy. */
@@ -83,15 +88,25 @@ final class Reservations {
     promises.remove(new Key(release.shard(), release.ticket()));
   }
 
+  /** Its next process starts its tickets anew. */
+  void forget(NodeId gateway) {
+    lastTickets.keySet().removeIf(asker -> asker.gateway().equals(gateway));
+    promises.values().removeIf(promise -> promise.request().gateway().equals(gateway));
+  }
+
   /** Call when an epoch is due. Says when it may close, if no promise is released before. */
   long closableAtMillis(long epoch, long nowMillis) {
-    promises.values().removeIf(promise -> promise.endsAtMillis() <= nowMillis);
+    long dueSinceMillis = overdue == epoch ? overdueSinceMillis : nowMillis;
     long atMillis = nowMillis;
     for (Promise promise : promises.values()) {
       if (promise.epoch() <= epoch) {
         overdue = epoch;
-        atMillis = Math.max(atMillis, promise.endsAtMillis());
+        overdueSinceMillis = dueSinceMillis;
+        atMillis = Math.max(atMillis, promise.endsAtMillis(dueSinceMillis));
       }
+    }
+    if (atMillis == nowMillis) {
+      promises.values().removeIf(promise -> promise.epoch() <= epoch);
     }
     return atMillis;
   }

@@ -43,6 +43,9 @@ import java.util.TreeSet;
  * routing term, and its writes are then sent again.
  */
 public final class WriteRoute {
+  /** What one gateway sends in a round. A relay's message holds that of many. */
+  public static final long GATEWAY_BYTES_MAX = 4 << 20;
+
   private static final int OUTCOMES_LANE = 0;
 
   /** Its weights are the rows that gateways have sent, less those that shards have answered for. */
@@ -62,11 +65,11 @@ public final class WriteRoute {
     /** How many writes wait for a round. */
     int waitingCount();
 
-    /** Gives up the waiting writes, for an epoch that this catalog governs. */
-    List<Section> take(long epoch, Catalog catalog);
+    /** Gives up the waiting writes as a batch, which an owner numbers by its epoch. */
+    List<Section> take(long batch, Catalog catalog);
 
     /** Every shard has answered. The pieces that are not listed have the usual outcome. */
-    void answered(long epoch, List<RoutedOutcome> unusual);
+    void answered(long batch, long epoch, List<RoutedOutcome> unusual);
   }
 
   /** Says whether a shard would apply a record of an epoch with no long wait. */
@@ -200,7 +203,7 @@ public final class WriteRoute {
     check(rowBalance == 0, "%d rows of epoch %d have reached no shard", rowBalance, epoch);
     unanswered.remove(epoch);
     answeredEpoch = Math.max(answeredEpoch, epoch);
-    writers.answered(epoch, unusual);
+    writers.answered(epoch, epoch, unusual);
   }
 
   /**

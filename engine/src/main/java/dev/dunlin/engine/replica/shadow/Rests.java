@@ -33,6 +33,12 @@ final class Rests {
   /** One pause spoils two samples at most. */
   private static final int STARVED_SAMPLES = 3;
 
+  /**
+   * So many ticks in a row, each over twice as long as it should be, show that sooner. Nobody waits
+   * for this node, so a loop that falls behind gets ever longer ticks, and ever fewer samples.
+   */
+  private static final int LATE_TICKS = 3;
+
   /** Each rest is twice as long as the last, between these bounds. */
   private static final long REST_MILLIS_MIN = 15_000;
 
@@ -44,6 +50,8 @@ final class Rests {
   private OptionalLong sampledAtMillis = OptionalLong.empty();
   private int ticks;
   private int starvedSamples;
+  private int lateTicks;
+  private OptionalLong tickedAtMillis = OptionalLong.empty();
 
   /** How many samples in a row have called for a change, and the random wait for that one. */
   private int streak;
@@ -65,6 +73,8 @@ final class Rests {
 
   /** Call at each tick, on a node that has a shard to run as a spare. */
   void review(boolean isStandby, long nowMillis) {
+    lateTicks = nowMillis - tickedAtMillis.orElse(nowMillis) > 2 * tickMillis ? lateTicks + 1 : 0;
+    tickedAtMillis = OptionalLong.of(nowMillis);
     long millis = nowMillis - sampledAtMillis.orElse(nowMillis);
     ticks++;
     if (sampledAtMillis.isPresent() && millis < SAMPLE_MILLIS) {
@@ -86,6 +96,7 @@ final class Rests {
     if (isResting && streak > randomSamples) {
       change(nowMillis);
     } else if (starvedSamples >= STARVED_SAMPLES
+        || lateTicks >= LATE_TICKS
         || streak >= randomSamples + PATIENCE_SAMPLES * (isStandby ? 2 : 1)) {
       begin(nowMillis);
     }

@@ -31,6 +31,7 @@ import dev.dunlin.plan.StaleWrites;
 import dev.dunlin.plan.TableOptions;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
+import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.login.Principal;
@@ -371,7 +372,7 @@ public final class DirectSession {
     }
     Catalog known = database.catalog();
     try {
-      save(call, request, targetOf(request, known));
+      save(call, request, targetOf(request, known), known);
     } catch (SqlException error) {
       if (error.state().startsWith("53") || error.state().equals(SqlState.UNAVAILABLE)) {
         throw error;
@@ -402,16 +403,10 @@ public final class DirectSession {
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   private void refuse(long call, SqlException error, Catalog known, Catalog confirmed)
       throws IOException {
-    outbox.send(
-        call,
-        new Response.Failed(
-            known == confirmed
-                ? error
-                : new SqlException(
-                    SqlState.UNAVAILABLE, "a definition has changed meanwhile: ask again")));
+    outbox.send(call, new Response.Failed(known == confirmed ? error : definitionHasChanged()));
   }
 
-  private void save(long call, Request.Write request, Described target)
+  private void save(long call, Request.Write request, Described target, Catalog checkedBy)
       throws IOException, InterruptedException {
     Relation relation = target.relation();
     if (!(relation instanceof Relation.Table table)) {
@@ -456,7 +451,8 @@ public final class DirectSession {
                     put,
                     false,
                     Optional.empty(),
-                    request.isWhole()))
+                    request.isWhole()),
+                database.caller().recheckedBy(() -> recheck(request, table, sent, checkedBy)))
             .whenComplete((saved, error) ->
                 outbox.post(() -> {
                   budget.release(cost);
@@ -470,6 +466,23 @@ public final class DirectSession {
                               principal.told(
                                   failure(error, SqlState.OUTCOME_UNKNOWN).error(), table, put)));
                 }));
+  }
+
+  /** A guest learns only on a write's way whether its catalog was current. */
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  private void recheck(Request.Write request, Relation.Table table, Batch sent, Catalog checkedBy) {
+    Catalog now = database.catalog();
+    if (now != checkedBy) {
+      if (!described(stored(request.table(), now), request.stamp(), now).relation().equals(table)) {
+        throw definitionHasChanged();
+      }
+      ConnectorTables.checkClientMayWrite(table, now);
+      principal.checkMayPut(table, sent);
+    }
+  }
+
+  private static SqlException definitionHasChanged() {
+    return new SqlException(SqlState.UNAVAILABLE, "a definition has changed meanwhile: ask again");
   }
 
   /** Clients know neither the normal form of a JSONB cell, nor how a time is rounded. */

@@ -28,7 +28,10 @@ public final class Logins {
       this.host = host;
       this.name = name;
       boolean isAdmin = name.equals(User.ADMIN.name());
-      user = isAdmin ? Optional.of(User.ADMIN) : database.catalog().access().user(name);
+      user =
+          isAdmin
+              ? Optional.of(User.ADMIN)
+              : Catalogs.caughtUp(database, false).access().user(name);
       verifier =
           isAdmin
               ? admin.orElseThrow()
@@ -57,7 +60,7 @@ public final class Logins {
       if (!user.get().has(Power.LOGIN)) {
         throw mayNotLogIn(name);
       }
-      return new Principal(name, user.get(), database::catalog);
+      return new Principal(name, user.get(), database::catalog).catchingUpBy(Logins.this::catchUp);
     }
   }
 
@@ -74,7 +77,12 @@ public final class Logins {
           SqlState.LOGIN_REFUSED,
           "this cluster needs TLS and a password: set PGUSER, PGPASSWORD and PGSSLROOTCERT, or for dunlin's own commands DUNLIN_CREDENTIALS");
     }
-    return Principal.anonymous(database::catalog, () -> Catalogs.confirmed(database));
+    return Principal.anonymous(database::catalog, () -> Catalogs.confirmed(database))
+        .catchingUpBy(this::catchUp);
+  }
+
+  private void catchUp() {
+    var _ = Catalogs.caughtUp(database, false);
   }
 
   /** The same, for a client that says who it is. It has only the rights of a user of that name. */

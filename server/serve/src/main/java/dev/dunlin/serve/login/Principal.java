@@ -54,6 +54,9 @@ public final class Principal {
   /** Returns once this node's catalog is known to be the cluster's, or throws. */
   private Runnable confirmCatalog = () -> {};
 
+  /** Returns once this node has the definitions that are done, which a guest may lack. */
+  private Runnable catchUp = () -> {};
+
   /** Of the password that it logged in with. */
   private volatile String verifier;
 
@@ -77,6 +80,11 @@ public final class Principal {
     principal.isAnonymous = true;
     principal.confirmCatalog = confirmCatalog;
     return principal;
+  }
+
+  Principal catchingUpBy(Runnable waiting) {
+    catchUp = waiting;
+    return this;
   }
 
   /**
@@ -221,6 +229,9 @@ public final class Principal {
   }
 
   public void checkAdministers(String what) {
+    if (!isAdmin()) {
+      catchUp.run();
+    }
     if (!user().has(Power.SUPERUSER)) {
       throw Permissions.denied(what);
     }

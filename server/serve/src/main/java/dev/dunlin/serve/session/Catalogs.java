@@ -34,6 +34,12 @@ public final class Catalogs {
                 .thenCompose(_ -> session.database().confirmCatalog()));
   }
 
+  /** Blocks until the catalog has all that was defined before the client's request came. */
+  public static Catalog caughtUp(Database database, boolean isForWrite) {
+    var _ = Waiter.outcome(database.catchUp(isForWrite));
+    return database.catalog();
+  }
+
   /** Blocks until the cluster has vouched for this node's catalog, or throws if it cannot. */
   public static Catalog confirmed(Database database) {
     return outcome(database.confirmCatalog());

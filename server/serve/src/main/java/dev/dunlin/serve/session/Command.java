@@ -303,7 +303,10 @@ public sealed interface Command {
           context -> SessionMeter.binding(session, () -> binding.apply(context));
       SessionContext first = new SessionContext(session, values);
       try {
-        return attempt.apply(first);
+        T bound = attempt.apply(first);
+        if (first.wasCurrent(parsed.writes())) {
+          return bound;
+        }
       } catch (SqlException error) {
         session.transaction().checkNotFailed();
         if (error.state().equals(SqlState.UNAVAILABLE) && parsed.writes()) {
@@ -313,8 +316,8 @@ public sealed interface Command {
         if (!Catalogs.mayBeOutdated(error) || first.isConfirmed()) {
           throw error;
         }
-        return attempt.apply(new SessionContext(session, values));
       }
+      return attempt.apply(new SessionContext(session, values));
     }
   }
 

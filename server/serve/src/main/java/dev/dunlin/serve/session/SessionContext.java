@@ -223,10 +223,16 @@ final class SessionContext implements BindContext, Catalog {
     return whole == null || whole == Catalogs.confirmed(session.database());
   }
 
+  /** Whether the catalog that it has used, if any, was current after the statement came. */
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  boolean wasCurrent(boolean isForWrite) {
+    return whole == null || whole == Catalogs.caughtUp(session.database(), isForWrite);
+  }
+
   /** Whether the next statement of the transaction would get the same answers from it. */
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   boolean holdsForNextStatement() {
-    return statementStart == null && catalog == session.database().catalog();
+    return statementStart == null && catalog == Catalogs.caughtUp(session.database(), true);
   }
 
   Runnable readGuard() {

@@ -86,6 +86,7 @@ public final class SimpleQuery {
       return Binder.bind(sql.parsed(), context)
                   instanceof Statement.Define(Definition.Create create)
               && !started.containsKey(create.relation().name())
+              && context.wasCurrent(true)
               && context.missedNames().stream().noneMatch(started::containsKey)
               && session.deferred().definitions().mayCreateNow(create)
               && !ViewPauses.isAnyOnInputsOf(create, session.database().catalog())

@@ -30,8 +30,10 @@ import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.membership.Tenure;
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;
@@ -93,6 +95,8 @@ class TroubledClusterTest {
   private volatile Relation.Table tableAfterRead = TABLE;
   private volatile boolean isStale = true;
   private volatile boolean knowsTime = true;
+  private volatile Optional<Catalog> hostsCatalog = Optional.empty();
+  private volatile Optional<Catalog> caughtUp = Optional.empty();
   private Connection connection;
   private Statement statement;
 
@@ -153,6 +157,17 @@ class TroubledClusterTest {
     isStale = false;
     assertThat(statement.executeQuery("SELECT * FROM t").getMetaData().getColumnCount())
         .isEqualTo(2);
+  }
+
+  /** The second try could reuse the first one's binding. */
+  @Test
+  void aGuestThatHasYetToHearOfADropSendsNoWrite() {
+    assertThat(stateOf("INSERT INTO t VALUES (1)")).isEqualTo("40003");
+    hostsCatalog = Optional.of(CatalogVersion.EMPTY);
+    assertThat(stateOf("INSERT INTO t VALUES (1)")).isEqualTo("42P01");
+    caughtUp = Optional.empty();
+    assertThat(stateOf("INSERT INTO t VALUES (2)")).isEqualTo("42P01");
+    assertThat(writeSizes).hasSize(1);
   }
 
   @Test
@@ -220,10 +235,18 @@ class TroubledClusterTest {
   private final class Troubled implements Database, Catalog, Subscription {
     @Override
     public Catalog catalog() {
+
       if (isOut) {
         throw new SqlException("57P03", "this node is out of the cluster");
       }
-      return this;
+
+      return caughtUp.orElse(this);
+    }
+
+    @Override
+    public CompletableFuture<?> catchUp(boolean isForWrite) {
+      caughtUp = hostsCatalog;
+      return CompletableFuture.completedFuture(null);
     }
 
     @Override
@@ -244,7 +267,7 @@ class TroubledClusterTest {
 
     @Override
     public CompletableFuture<Catalog> confirmCatalog() {
-      return CompletableFuture.completedFuture(this);
+      return CompletableFuture.completedFuture(catalog());
     }
 
     @Override
@@ -453,7 +476,8 @@ class TroubledClusterTest {
 
     @Override
     public NodeStatus status() {
-      throw new UnsupportedOperationException();
+      return new NodeStatus(
+          new NodeId(0), new Roster(0, 0, List.of(), List.of(), 0, false, 0), true, 0);
     }
   }
 }

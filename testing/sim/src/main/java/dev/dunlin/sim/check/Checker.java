@@ -201,9 +201,14 @@ public final class Checker {
 
   /** The record may have been committed in its own term, or in any later one. */
   private void requireQuorum(DiskAudit.Place place) {
+    // A scripted test may have begun to check after that roster.
+    Collection<Roster> later =
+        rosters.isEmpty()
+            ? List.of(cluster.rosters().newest())
+            : rosters.tailMap(place.term()).values();
     long zoneCount = holdersOfLastSaved.stream().map(Machine::zone).distinct().count();
     Optional<Shard> committer =
-        rosters.tailMap(place.term()).values().stream()
+        later.stream()
             .flatMap(roster ->
                 roster.shards().stream()
                     .filter(shard -> shard.active() && shard.id().lineage().contains(place.shard()))

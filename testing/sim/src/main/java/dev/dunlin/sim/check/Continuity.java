@@ -3,7 +3,6 @@ package dev.dunlin.sim.check;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.Underway;
-import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -91,11 +90,10 @@ final class Continuity {
         }
       }
     }
-    List<NodeId> serving =
-        now.roster().members().stream().map(Member::id).filter(now.roster()::isServing).toList();
+    List<NodeId> owners = now.roster().shards().stream().map(Shard::owner).distinct().toList();
     if (keepsOwners
-        && Hosts.of(before.roster()).equals(Hosts.of(now.roster()))
-        && areUndisturbed(serving, before.roster().routing(), before.roster(), now.roster())) {
+        && before.roster().hasGuests() == now.roster().hasGuests()
+        && areUndisturbed(owners, before.roster().routing(), before.roster(), now.roster())) {
       requireSame(
           "the exchange",
           before,

@@ -144,7 +144,11 @@ final class Definer {
                   () -> "node %s lacks: %s".formatted(process.machine(), step.sql()));
       // A node that was voted out may not know it yet, and so may be behind until it confirms.
       if (process.isReady() && process.roster().number() >= visit.process().roster().number()) {
-        require.accept(users.visit(process).catalog());
+        users.await(
+            new Users.Visit(process, before),
+            process.database().catchUp(false).thenApply(_ -> process.database().catalog()),
+            require,
+            error -> Users.requireReason(Users.isPassing(error), "catching up", error));
       }
       if (process.roster().number() < visit.process().roster().number() || users.oneIn(4)) {
         users.await(

@@ -131,6 +131,11 @@ public final class Network {
     anyLink().ifPresent(this::giveUp);
   }
 
+  /** The same for the link from one machine to another. */
+  public void overflow(Machine from, Machine to) {
+    giveUp(links.computeIfAbsent(new Way(from.process().orElseThrow(), to), Link::new));
+  }
+
   /** Delivers a sample of all past messages again, to whichever processes run now. */
   public void echo() {
     for (Recorded old : List.copyOf(recorded)) {

@@ -1,0 +1,66 @@
+package dev.dunlin.engine.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for {@linkplain Cluster#askVersionWithAllSaved the version with every saved write}, and asks
+ * again after an outage. For the event loop.
+ */
+final class Inquiries {
+  private static final class Inquiry {
+    final CompletableFuture<Long> result = new CompletableFuture<>();
+    final long sinceMillis;
+    final boolean isForWrite;
+    @Nullable Cluster askedOf;
+    CompletableFuture<Long> answer = new CompletableFuture<>();
+
+    Inquiry(long sinceMillis, boolean isForWrite) {
+      this.sinceMillis = sinceMillis;
+      this.isForWrite = isForWrite;
+    }
+  }
+
+  private final GatewayContext context;
+  private List<Inquiry> waiting = new ArrayList<>();
+
+  Inquiries(GatewayContext context) {
+    this.context = context;
+  }
+
+  /** It waits through an outage for as long as a write would, or else a read. */
+  CompletableFuture<Long> ask(boolean isForWrite) {
+    Inquiry inquiry = new Inquiry(context.nowMillis(), isForWrite);
+    if (!leaves(inquiry)) {
+      waiting.add(inquiry);
+    }
+    return inquiry.result;
+  }
+
+  void advance() {
+    // Whoever is answered may ask again.
+    List<Inquiry> due = waiting;
+    waiting = new ArrayList<>();
+    due.removeIf(this::leaves);
+    waiting.addAll(0, due);
+  }
+
+  private boolean leaves(Inquiry inquiry) {
+    Cluster cluster = context.readable();
+    if (cluster != null && !cluster.equals(inquiry.askedOf)) {
+      inquiry.askedOf = cluster;
+      inquiry.answer = cluster.askVersionWithAllSaved();
+    }
+    if (cluster != null && inquiry.answer.isDone()) {
+      inquiry.result.complete(inquiry.answer.join());
+    } else if (Writes.hasWaitedTooLong(context, inquiry.sinceMillis)
+        || (!inquiry.isForWrite
+            && context.obstacle != null
+            && context.nowMillis() - inquiry.sinceMillis >= Reads.FRESH_WAIT_MILLIS)) {
+      inquiry.result.completeExceptionally(context.outage());
+    }
+    return inquiry.result.isDone();
+  }
+}
