@@ -51,6 +51,8 @@ To trust only the records that a look had seen in order was weighed. It narrows 
 
 **A bad record that is read first.** Its key had no row yet, so it was only listed, and the key's earlier record then came from another partition and stayed.
 Such a record now leaves a *mark* in `KeyOrder`, which is ordered like a delete but never applied, so the other record is a tie. A real delete would have needed no new code in the shards, but could take a row that another writer had just stored.
+The first marks had no time of arrival, and so stalled a topic whose producers had rightly paused for its growth.
+So did the last report of the reader that scans the backlog: it showed the added partitions as running before any reader had looked at their ends.
 To stall at every bad record of a topic with several partitions would have stopped ordinary topics at each bad new row. That is done only if the key cannot be read.
 
 **Cost.** One more write for a batch with such records. A mark has no revision, so a good record of its key that comes to another partition within seconds stalls even a table with revisions.

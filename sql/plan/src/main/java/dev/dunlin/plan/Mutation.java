@@ -201,10 +201,10 @@ public sealed interface Mutation {
     public static final int PARTITION_BITS = 20;
 
     /**
-     * In place of a stamp's version, this makes a delete the <em>mark</em> of a bad record whose
+     * In the magnitude of a stamp's version, this bit makes a delete the <em>mark</em> of a bad record whose
      * key had no row. It is ordered as a delete is, but deletes nothing.
      */
-    public static final long BAD_RECORD = Long.MIN_VALUE;
+    public static final long BAD_RECORD = 1L << 60;
 
     /** The row may replace any value in this column. */
     public static final char FREE = '+';

@@ -216,10 +216,13 @@ class GrowthTest {
   void keysMoveWithNoStallIfTheProducersPauseWhilePartitionsAreAdded(Rig rig) throws Exception {
     Feed feed = Feed.create(rig, "paused", 2, PLAIN, UPSERT);
     fill(rig, "paused", 1, 100);
+    rig.send("paused", 0, "500", null);
     assertThat(feed.rows()).hasSize(100);
     grow(rig, "paused", 4);
     String states = "SELECT state, count(*) FROM dunlin.sources WHERE name = 'paused' GROUP BY 1";
     rig.awaitRows(states, "running|4");
+    rig.send("paused", 2, "500", "{'n':'bad'}");
+    rig.send("paused", 2, "500", "{'n':2}");
     fill(rig, "paused", 2, 100);
     rig.awaitRows("SELECT DISTINCT n FROM paused", "2");
     // A reader asks for ties once a second, and takes the answer at its next look.

@@ -100,7 +100,7 @@ final class KeyOrder {
     long[][] fields = new long[FIELD_COUNT][];
     Arrays.setAll(fields, field -> values(all, field));
     long[] appendedAfter = piece.appendedAfterVersions();
-    IntPredicate isMark = row -> appendedAfter[row] == Mutation.Sourced.BAD_RECORD;
+    IntPredicate isMark = row -> RecordPair.isMark(appendedAfter[row]);
     for (int row = 0; row < rows.size(); row++) {
       int entry = storedCount + row;
       int last = newest[first[entry]];

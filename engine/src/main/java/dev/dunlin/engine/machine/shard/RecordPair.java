@@ -78,7 +78,7 @@ record RecordPair(Entry last, Entry next, long stamp, Mutation.Sourced piece) {
   private boolean revisionsDecide() {
     if (piece.winsTies()) {
       // The user has made the timestamps the revisions.
-      return byTime() < 0 || (byTime() > 0 && !isBadRecord());
+      return byTime() < 0 || (byTime() > 0 && !isMark(stamp));
     }
     boolean differ = next.revision != last.revision;
     return hasRevisions() && (isFromDatabase() ? differ && !hasDelete() : differ || hasDelete());
@@ -109,12 +109,12 @@ record RecordPair(Entry last, Entry next, long stamp, Mutation.Sourced piece) {
   }
 
   private boolean seemsLater() {
-    return !isBadRecord() && (Math.abs(stamp) & ~UNWATCHED) >= last.savedVersion;
+    return (Math.abs(stamp) & ~(UNWATCHED | Mutation.Sourced.BAD_RECORD)) >= last.savedVersion;
   }
 
-  /** The next record then changes nothing, so the last one's row would stay even if it is older. */
-  private boolean isBadRecord() {
-    return stamp == Mutation.Sourced.BAD_RECORD;
+  /** Whether a stamp is a bad record's. That changes nothing, so an older row would stay. */
+  static boolean isMark(long stamp) {
+    return (Math.abs(stamp) & Mutation.Sourced.BAD_RECORD) != 0;
   }
 
   private boolean mayHaveBeenHidden() {

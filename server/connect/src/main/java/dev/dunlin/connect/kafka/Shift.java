@@ -436,6 +436,9 @@ final class Shift implements ReaderHost, SinkHost {
     } else if (database.catalog().connectors().isDropped(connector.id())) {
       reports.close();
       var _ = Progress.write(database, List.copyOf(progress.values()), -1);
+    } else if (BacklogScan.isDue(connector)) {
+      // It has read nothing, and its report would show as running before the next reader has looked.
+      reports.close();
     } else {
       var _ = reports.sendLast();
     }

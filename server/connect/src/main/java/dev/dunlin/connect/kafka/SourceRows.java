@@ -147,14 +147,9 @@ final class SourceRows {
     int next = cells.length + 2;
     if (stamps.isPresent()) {
       rows.column(next++).addLong(record.timestamp());
-      rows.column(next++)
-          .addLong(
-              isMark
-                  ? Mutation.Sourced.BAD_RECORD
-                  : stamps
-                      .get()
-                      .arrivalsOf(record.partition())
-                      .appendedAfterVersion(record.offset(), record.timestamp()));
+      long stamp = stamps.get().arrivalsOf(record.partition()).appendedAfterVersion(record.offset(), record.timestamp());
+      long mark = isMark ? Mutation.Sourced.BAD_RECORD : 0;
+      rows.column(next++).addLong(stamp < 0 ? stamp - mark : stamp + mark);
     }
     rows.column(next).add(guard);
     isGuarded |= guard != null;
