@@ -201,8 +201,8 @@ public sealed interface Mutation {
     public static final int PARTITION_BITS = 20;
 
     /**
-     * In the magnitude of a stamp's version, this bit makes a delete the <em>mark</em> of a bad record whose
-     * key had no row. It is ordered as a delete is, but deletes nothing.
+     * In the magnitude of a stamp's version, this bit makes a delete the <em>mark</em> of a bad
+     * record whose key had no row. It is ordered as a delete is, but deletes nothing.
      */
     public static final long BAD_RECORD = 1L << 60;
 

@@ -437,7 +437,8 @@ final class Shift implements ReaderHost, SinkHost {
       reports.close();
       var _ = Progress.write(database, List.copyOf(progress.values()), -1);
     } else if (BacklogScan.isDue(connector)) {
-      // It has read nothing, and its report would show as running before the next reader has looked.
+      // It has read nothing, and its report would show as running before the next reader has
+      // looked.
       reports.close();
     } else {
       var _ = reports.sendLast();

@@ -147,7 +147,11 @@ final class SourceRows {
     int next = cells.length + 2;
     if (stamps.isPresent()) {
       rows.column(next++).addLong(record.timestamp());
-      long stamp = stamps.get().arrivalsOf(record.partition()).appendedAfterVersion(record.offset(), record.timestamp());
+      long stamp =
+          stamps
+              .get()
+              .arrivalsOf(record.partition())
+              .appendedAfterVersion(record.offset(), record.timestamp());
       long mark = isMark ? Mutation.Sourced.BAD_RECORD : 0;
       rows.column(next++).addLong(stamp < 0 ? stamp - mark : stamp + mark);
     }
