@@ -15,6 +15,11 @@ import java.util.Optional;
  *     health. It saves a hop on the network for a client on that node's machine. It is off because
  *     one node would then take all of a large client's load. See journal/a-writer-for-each-node.md
  * @param login if empty, {@link Login#find} looks for one
+ * @param stallMax how long a node may say nothing, even to a ping, before its unanswered writes go
+ *     to a second node too. It grows by itself where pings are slow
+ * @param followsOnTwo whether a subscriber takes each version from the quicker of two nodes, so
+ *     that the pause of one delays nothing. It is off because it doubles the cluster's work for the
+ *     subscription. Turn it on for the few whose lateness matters most. See journal/second-node.md
  */
 public record ClientOptions(
     Duration deadline,
@@ -23,7 +28,9 @@ public record ClientOptions(
     long bytesInFlightMax,
     boolean learnsMembers,
     boolean prefersFirst,
-    Optional<Login> login) {
+    Optional<Login> login,
+    Duration stallMax,
+    boolean followsOnTwo) {
   public static final ClientOptions DEFAULT =
       new ClientOptions(
           Duration.ofSeconds(60),
@@ -32,11 +39,14 @@ public record ClientOptions(
           32L << 20,
           true,
           false,
-          Optional.empty());
+          Optional.empty(),
+          Duration.ofMillis(60),
+          false);
 
   public ClientOptions {
     if (!deadline.isPositive()
         || !silenceMax.isPositive()
+        || !stallMax.isPositive()
         || linger.isNegative()
         || bytesInFlightMax <= 0) {
       throw new IllegalArgumentException(
@@ -46,22 +56,80 @@ public record ClientOptions(
 
   public ClientOptions withDeadline(Duration other) {
     return new ClientOptions(
-        other, silenceMax, linger, bytesInFlightMax, learnsMembers, prefersFirst, login);
+        other,
+        silenceMax,
+        linger,
+        bytesInFlightMax,
+        learnsMembers,
+        prefersFirst,
+        login,
+        stallMax,
+        followsOnTwo);
   }
 
   public ClientOptions withSilenceMax(Duration other) {
     return new ClientOptions(
-        deadline, other, linger, bytesInFlightMax, learnsMembers, prefersFirst, login);
+        deadline,
+        other,
+        linger,
+        bytesInFlightMax,
+        learnsMembers,
+        prefersFirst,
+        login,
+        stallMax,
+        followsOnTwo);
+  }
+
+  public ClientOptions withStallMax(Duration other) {
+    return new ClientOptions(
+        deadline,
+        silenceMax,
+        linger,
+        bytesInFlightMax,
+        learnsMembers,
+        prefersFirst,
+        login,
+        other,
+        followsOnTwo);
+  }
+
+  public ClientOptions withFollowsOnTwo(boolean other) {
+    return new ClientOptions(
+        deadline,
+        silenceMax,
+        linger,
+        bytesInFlightMax,
+        learnsMembers,
+        prefersFirst,
+        login,
+        stallMax,
+        other);
   }
 
   public ClientOptions withLinger(Duration other) {
     return new ClientOptions(
-        deadline, silenceMax, other, bytesInFlightMax, learnsMembers, prefersFirst, login);
+        deadline,
+        silenceMax,
+        other,
+        bytesInFlightMax,
+        learnsMembers,
+        prefersFirst,
+        login,
+        stallMax,
+        followsOnTwo);
   }
 
   public ClientOptions withBytesInFlightMax(long other) {
     return new ClientOptions(
-        deadline, silenceMax, linger, other, learnsMembers, prefersFirst, login);
+        deadline,
+        silenceMax,
+        linger,
+        other,
+        learnsMembers,
+        prefersFirst,
+        login,
+        stallMax,
+        followsOnTwo);
   }
 
   public ClientOptions withLogin(Login other) {
@@ -72,16 +140,34 @@ public record ClientOptions(
         bytesInFlightMax,
         learnsMembers,
         prefersFirst,
-        Optional.of(other));
+        Optional.of(other),
+        stallMax,
+        followsOnTwo);
   }
 
   public ClientOptions withLearnsMembers(boolean other) {
     return new ClientOptions(
-        deadline, silenceMax, linger, bytesInFlightMax, other, prefersFirst, login);
+        deadline,
+        silenceMax,
+        linger,
+        bytesInFlightMax,
+        other,
+        prefersFirst,
+        login,
+        stallMax,
+        followsOnTwo);
   }
 
   public ClientOptions withPrefersFirst(boolean other) {
     return new ClientOptions(
-        deadline, silenceMax, linger, bytesInFlightMax, learnsMembers, other, login);
+        deadline,
+        silenceMax,
+        linger,
+        bytesInFlightMax,
+        learnsMembers,
+        other,
+        login,
+        stallMax,
+        followsOnTwo);
   }
 }

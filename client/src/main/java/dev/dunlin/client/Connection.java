@@ -62,11 +62,19 @@ final class Connection {
   private boolean givenUp;
   private volatile @Nullable SqlException failure;
   private volatile long failedAtNanos;
-  private volatile long heardAtNanos = System.nanoTime();
-  private volatile long readyAtNanos = heardAtNanos;
+  private final Pulse pulse;
+  private volatile long readyAtNanos = System.nanoTime();
+
+  /** Until then it may be logging in, and its silence says little. */
+  private volatile boolean hasPonged;
 
   private Connection(
-      InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
+      InetSocketAddress address,
+      Optional<Login> login,
+      Duration silenceMax,
+      Duration stallMax,
+      Watcher watcher) {
+    pulse = new Pulse(stallMax, readyAtNanos);
     this.address = address;
     this.watcher = watcher;
     this.login = login;
@@ -75,7 +83,16 @@ final class Connection {
 
   static Connection open(
       InetSocketAddress address, Optional<Login> login, Duration silenceMax, Watcher watcher) {
-    Connection connection = new Connection(address, login, silenceMax, watcher);
+    return open(address, login, silenceMax, silenceMax, watcher);
+  }
+
+  static Connection open(
+      InetSocketAddress address,
+      Optional<Login> login,
+      Duration silenceMax,
+      Duration stallMax,
+      Watcher watcher) {
+    Connection connection = new Connection(address, login, silenceMax, stallMax, watcher);
     connection.sender.start();
     return connection;
   }
@@ -88,9 +105,22 @@ final class Connection {
     return isBroken() && System.nanoTime() - failedAtNanos < span.toNanos();
   }
 
-  /** Whether the node has been silent for half as long as it may. */
+  /** Whether the node has stalled, or has been silent for half as long as it may. */
   boolean isLate() {
-    return System.nanoTime() - heardAtNanos > silenceMax.toNanos() / 2;
+    long nowNanos = System.nanoTime();
+    return pulse.hasStalled(nowNanos) || nowNanos - pulse.heardAtNanos() > silenceMax.toNanos() / 2;
+  }
+
+  /** For a caller that waits for an answer. It may ping the node. */
+  boolean probeForStall() {
+    if (hasPonged && pulse.takePing(System.nanoTime())) {
+      send(newCall(), new Request.Ping(OptionalLong.of(watcher.cluster())));
+    }
+    return pulse.hasStalled(System.nanoTime());
+  }
+
+  long nanosUntilProbe() {
+    return pulse.nanosUntilNews(System.nanoTime());
   }
 
   boolean wasReadyAfter(long nanos) {
@@ -204,10 +234,11 @@ final class Connection {
           }
           throw failed.error();
         }
-        heardAtNanos = System.nanoTime();
+        pulse.heard(System.nanoTime());
         if (response instanceof Response.Pong pong) {
+          hasPonged = true;
           if (pong.ready()) {
-            readyAtNanos = heardAtNanos;
+            readyAtNanos = System.nanoTime();
           }
           watcher.heard(this, pong);
         }

@@ -214,7 +214,7 @@ final class Delivery {
   private Response.Written send(Request request) {
     while (true) {
       try {
-        return (Response.Written) retries.attempt(request);
+        return (Response.Written) retries.attemptOnTwo(request);
       } catch (SqlException e) {
         maybeSaved |= Retries.leavesDoubt(e);
         refusals += Retries.isRefusal(e) ? 1 : 0;

@@ -195,10 +195,7 @@ public final class DunlinClient implements AutoCloseable {
     RelationInfo relation = describe(new Request.Describe(name, true, after));
     Subscriber subscriber =
         new Subscriber(
-            nodes,
-            relation,
-            new Request.Subscribe(relation, snapshot, version),
-            options.deadline());
+            nodes, relation, new Request.Subscribe(relation, snapshot, version), options);
     subscriber.open();
     return subscriber;
   }

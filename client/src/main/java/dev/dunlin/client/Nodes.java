@@ -50,8 +50,7 @@ final class Nodes implements Connection.Watcher {
     }
     this.options = options;
     login = options.login().or(() -> Login.find(addresses));
-    addresses.forEach(
-        address -> places.add(new Place(address, true, login, options.silenceMax(), this)));
+    addresses.forEach(address -> places.add(new Place(address, true, login, options, this)));
     if (options.prefersFirst()) {
       places.stream().skip(1).forEach(Place::distrust);
     }
@@ -109,6 +108,20 @@ final class Nodes implements Connection.Watcher {
       return fittest.getFirst().connect();
     }
     return fittest.get(Math.floorMod(turn, fittest.size())).connect();
+  }
+
+  /** The connection to a fit node that has answered, beside this one, if there is any. */
+  synchronized Optional<Connection> pickBeside(Connection other, int turn) {
+    List<Place> fit =
+        places.stream()
+            .filter(place ->
+                place.fitness() == Place.Fitness.FIT
+                    && place.rosterNumber() > 0
+                    && !other.equals(place.connection()))
+            .toList();
+    return closed || fit.isEmpty()
+        ? Optional.empty()
+        : Optional.of(fit.get(Math.floorMod(turn, fit.size())).connect());
   }
 
   /**
@@ -208,7 +221,7 @@ final class Nodes implements Connection.Watcher {
       Collections.shuffle(others);
       others.stream()
           .limit(Math.max(0, PLACES_WANTED - inUse))
-          .forEach(name -> places.add(new Place(name, false, login, options.silenceMax(), this)));
+          .forEach(name -> places.add(new Place(name, false, login, options, this)));
       probe();
     }
     abandon(gone, "it has left the cluster");

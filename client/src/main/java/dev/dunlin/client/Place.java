@@ -35,6 +35,7 @@ final class Place {
   private final InetSocketAddress address;
   private final Optional<Login> login;
   private final Duration silenceMax;
+  private final Duration stallMax;
   private final Connection.Watcher watcher;
   private @Nullable Connection connection;
   private boolean isProven;
@@ -48,12 +49,13 @@ final class Place {
       String name,
       boolean isGiven,
       Optional<Login> login,
-      Duration silenceMax,
+      ClientOptions options,
       Connection.Watcher watcher) {
     this.name = name;
     this.isGiven = isGiven;
     this.login = login;
-    this.silenceMax = silenceMax;
+    silenceMax = options.silenceMax();
+    stallMax = options.stallMax();
     this.watcher = watcher;
     address = Nodes.parse(name);
     isProven = isGiven;
@@ -94,7 +96,7 @@ final class Place {
       isProven &= !hasFailed;
       rosterNumber = 0;
       hasBeenReady = false;
-      connection = Connection.open(address, login, silenceMax, watcher);
+      connection = Connection.open(address, login, silenceMax, stallMax, watcher);
     }
     return connection;
   }

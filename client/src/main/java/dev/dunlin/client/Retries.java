@@ -8,6 +8,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -95,6 +96,53 @@ final class Retries {
   /** Makes one attempt, and waits for its answer. */
   Response attempt(Request request) {
     return await(nextConnection().ask(request), nanosLeft());
+  }
+
+  /**
+   * Makes one attempt of a request that counts once however often it is sent. If its node stalls, a
+   * copy goes to a second node, and the first success is taken.
+   */
+  Response attemptOnTwo(Request request) {
+    Connection first = nextConnection();
+    CompletableFuture<Response> answer = first.ask(request);
+    while (!isDoneWithin(answer, first.nanosUntilProbe())) {
+      Optional<Connection> second =
+          first.probeForStall() ? nodes.pickBeside(first, turn++) : Optional.empty();
+      if (second.isPresent()) {
+        return await(firstSuccess(answer, second.get().ask(request)), nanosLeft());
+      }
+    }
+    return await(answer, nanosLeft());
+  }
+
+  /** Says true also at the deadline. */
+  private boolean isDoneWithin(CompletableFuture<Response> answer, long nanos) {
+    try {
+      var _ = answer.get(Math.min(nanos, nanosLeft()), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException _) {
+      return true;
+    } catch (TimeoutException _) {
+      return isPastDeadline();
+    } catch (InterruptedException _) {
+      throw interrupted();
+    }
+  }
+
+  /** A refusal speaks only for its own copy, so if both fail, an error that leaves doubt counts. */
+  private static CompletableFuture<Response> firstSuccess(
+      CompletableFuture<Response> one, CompletableFuture<Response> other) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    var _ =
+        CompletableFuture.allOf(
+                one.thenAccept(result::complete), other.thenAccept(result::complete))
+            .whenComplete((_, _) -> {
+              if (!result.isDone()) {
+                SqlException error = (SqlException) one.exceptionNow();
+                result.completeExceptionally(leavesDoubt(error) ? error : other.exceptionNow());
+              }
+            });
+    return result;
   }
 
   /** Pauses and gives true if another attempt after this error makes sense. */

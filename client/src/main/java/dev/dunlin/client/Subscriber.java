@@ -29,20 +29,53 @@ public final class Subscriber implements AutoCloseable {
   private record Waiting(Changes changes, long bytes) {}
 
   /** One attempt: a subscription on one node. */
-  private record Stream(
-      Connection connection, long call, Request.Subscribe request, long openedAtNanos) {}
+  private static final class Stream {
+    final Connection connection;
+    final long call;
+    final Request.Subscribe request;
+    final long openedAtNanos = System.nanoTime();
+    final List<Changes> parts = new ArrayList<>();
+    long partBytes;
+    int uncreditedBytes;
+
+    /** The last whole version that it has brought, or began after. */
+    long version;
+
+    Stream(Connection connection, Request.Subscribe request) {
+      this.connection = connection;
+      this.request = request;
+      call = connection.newCall();
+      version = request.version();
+    }
+
+    void cancel() {
+      connection.cancel(call);
+    }
+  }
+
+  /** A second stream that has failed is not tried again at each version. */
+  private static final long SECOND_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Nodes nodes;
   private final RelationInfo relation;
   private final Duration patience;
   private final Batch noRows;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private final List<Changes> parts = new ArrayList<>();
+  private final boolean followsOnTwo;
 
   /** What to ask a node for: it moves on with each whole version. */
   private Request.Subscribe resumePoint;
 
   private @Nullable Stream stream;
+
+  /** On another node. Its failures count for nothing while the first stream lasts. */
+  private @Nullable Stream second;
+
+  private long secondDueAtNanos = System.nanoTime();
+
+  /** The last version that was taken with rows. */
+  private long changedVersion;
+
   private @Nullable Retries retries;
   private @Nullable SqlException failure;
 
@@ -50,13 +83,12 @@ public final class Subscriber implements AutoCloseable {
   private @Nullable SqlException refusal;
 
   private long waitingBytes;
-  private long partBytes;
-  private int uncreditedBytes;
 
-  Subscriber(Nodes nodes, RelationInfo relation, Request.Subscribe start, Duration patience) {
+  Subscriber(Nodes nodes, RelationInfo relation, Request.Subscribe start, ClientOptions options) {
     this.nodes = nodes;
     this.relation = relation;
-    this.patience = patience;
+    patience = options.deadline();
+    followsOnTwo = options.followsOnTwo();
     resumePoint = start;
     noRows = Batch.empty(relation.types());
   }
@@ -92,9 +124,6 @@ public final class Subscriber implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (stream != null) {
-      stream.connection().cancel(stream.call());
-    }
     waiting.clear();
     end(new SqlException(SqlState.CANCELED, "the subscription is closed"));
   }
@@ -105,25 +134,41 @@ public final class Subscriber implements AutoCloseable {
       return;
     }
     try {
-      Connection connection = attempts().nextConnection();
-      Stream opened = new Stream(connection, connection.newCall(), resumePoint, System.nanoTime());
-      stream = opened;
-      uncreditedBytes = 0;
-      connection.start(
-          opened.call(), resumePoint, (response, bytes) -> receive(opened, response, bytes));
+      stream = new Stream(attempts().nextConnection(), resumePoint);
+      start(stream);
     } catch (SqlException e) {
       end(e);
     }
   }
 
+  private void start(Stream opened) {
+    opened.connection.start(
+        opened.call, opened.request, (response, bytes) -> receive(opened, response, bytes));
+  }
+
+  /** It begins only after a whole version, so that both streams go on from the same rows. */
+  private void openSecondIfDue(Stream first) {
+    if (followsOnTwo && second == null && System.nanoTime() - secondDueAtNanos >= 0) {
+      secondDueAtNanos = System.nanoTime() + SECOND_PAUSE_NANOS;
+      nodes
+          .pickBeside(first.connection, nodes.anyTurn())
+          .ifPresent(connection -> {
+            second = new Stream(connection, resumePoint);
+            start(second);
+          });
+    }
+  }
+
   private synchronized void receive(Stream from, Response response, int bytes) {
-    if (!from.equals(stream)) {
+    if (!from.equals(stream) && !from.equals(second)) {
       return;
     }
     switch (response) {
-      case Response.Changed changed -> accept(withFirstColumns(changed.changes()), bytes);
+      case Response.Changed changed -> accept(from, withFirstColumns(changed.changes()), bytes);
       case Response.Progress progress ->
-          accept(Changes.progress(progress.version(), progress.queryVersion(), noRows), bytes);
+          accept(
+              from, Changes.progress(progress.version(), progress.queryVersion(), noRows), bytes);
+      case Response.Failed _ when second != null -> goOnWithout(from);
       case Response.Failed failed -> resume(from, failed.error());
       default -> throw new MalformedException("a subscription got the answer to something else");
     }
@@ -143,32 +188,61 @@ public final class Subscriber implements AutoCloseable {
             part.complete());
   }
 
-  private void accept(Changes part, int bytes) {
+  private void accept(Stream from, Changes part, int bytes) {
     retries = null;
     refusal = null;
-    uncreditedBytes += bytes;
+    from.uncreditedBytes += bytes;
     if (!part.rows().isEmpty()) {
-      parts.add(part);
-      partBytes += Math.max(bytes, part.rows().estimatedBytes());
+      from.parts.add(part);
+      from.partBytes += Math.max(bytes, part.rows().estimatedBytes());
     }
     if (part.complete() && (resumePoint.snapshot() || part.version() > resumePoint.version())) {
-      // An unread report of progress is replaced, unless it is the first: that may be an empty
-      // snapshot.
-      if (waiting.size() > 1 && waiting.getLast().changes().rows().isEmpty()) {
-        waiting.removeLast();
+      if (from.version < changedVersion) {
+        // It has summed versions, of which the other stream has brought some already.
+        replace(from);
+        return;
       }
-      waiting.add(new Waiting(whole(part), partBytes));
-      waitingBytes += partBytes;
-      resumePoint = Request.Subscribe.reconnection(relation, part.version(), false);
-      notifyAll();
+      publish(new Waiting(whole(from.parts, part), from.partBytes));
+      openSecondIfDue(from);
     }
     if (part.complete()) {
-      dropParts();
+      from.version = Math.max(from.version, part.version());
+      from.parts.clear();
+      from.partBytes = 0;
     }
-    grantCredit();
+    grantCredit(from);
   }
 
-  private Changes whole(Changes last) {
+  private void publish(Waiting next) {
+    // An unread report of progress is replaced, unless it is the first: that may be an empty
+    // snapshot.
+    if (waiting.size() > 1 && waiting.getLast().changes().rows().isEmpty()) {
+      waiting.removeLast();
+    }
+    waiting.add(next);
+    waitingBytes += next.bytes();
+    long version = next.changes().version();
+    changedVersion = next.changes().rows().isEmpty() ? changedVersion : version;
+    resumePoint = Request.Subscribe.reconnection(relation, version, false);
+    notifyAll();
+  }
+
+  /** If the other fails too, that one tells why. */
+  private void goOnWithout(Stream ended) {
+    stream = ended.equals(second) ? stream : second;
+    second = null;
+  }
+
+  private void replace(Stream useless) {
+    useless.cancel();
+    if (second == null) {
+      open();
+    } else {
+      goOnWithout(useless);
+    }
+  }
+
+  private static Changes whole(List<Changes> parts, Changes last) {
     if (parts.isEmpty() || (parts.size() == 1 && !last.rows().isEmpty())) {
       return last;
     }
@@ -178,18 +252,13 @@ public final class Subscriber implements AutoCloseable {
     return new Changes(last.version(), last.queryVersion(), ops, causes, rows, true);
   }
 
-  private void dropParts() {
-    parts.clear();
-    partBytes = 0;
-  }
-
   /** Only whole versions hold credit back, or one larger than the window could never arrive. */
-  private void grantCredit() {
-    if (stream != null
-        && uncreditedBytes >= Frames.WINDOW_BYTES / 2
+  private void grantCredit(@Nullable Stream to) {
+    if (to != null
+        && to.uncreditedBytes >= Frames.WINDOW_BYTES / 2
         && waitingBytes < Frames.WINDOW_BYTES) {
-      stream.connection().send(stream.call(), new Request.Credit(uncreditedBytes));
-      uncreditedBytes = 0;
+      to.connection.send(to.call, new Request.Credit(to.uncreditedBytes));
+      to.uncreditedBytes = 0;
     }
   }
 
@@ -199,19 +268,19 @@ public final class Subscriber implements AutoCloseable {
       throw requireNonNull(failure);
     }
     waitingBytes -= first.bytes();
-    grantCredit();
+    grantCredit(stream);
+    grantCredit(second);
     return first.changes();
   }
 
   private void resume(Stream ended, SqlException error) {
     stream = null;
-    dropParts();
     Retries attempts = attempts();
     // A ready node may hold back the first version for long, as while a large write moves.
-    if (ended.connection().wasReadyAfter(ended.openedAtNanos())) {
-      attempts.extendBy(System.nanoTime() - ended.openedAtNanos());
+    if (ended.connection.wasReadyAfter(ended.openedAtNanos)) {
+      attempts.extendBy(System.nanoTime() - ended.openedAtNanos);
     }
-    if (ended.request().isReconnection()
+    if (ended.request.isReconnection()
         && resumePoint.stamp() != relation.stamp()
         && mayBeOverOtherColumns(error)) {
       refusal = error;
@@ -244,8 +313,14 @@ public final class Subscriber implements AutoCloseable {
   }
 
   private synchronized void end(SqlException error) {
+    if (stream != null) {
+      stream.cancel();
+    }
+    if (second != null) {
+      second.cancel();
+    }
     stream = null;
-    dropParts();
+    second = null;
     if (failure == null) {
       failure = error;
     }

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -39,8 +40,11 @@ import org.junit.jupiter.api.Timeout;
 /** The client against nodes that refuse, fail and fall silent on cue. */
 @Timeout(60)
 class ClientFaultsTest {
-  private static final ClientOptions PATIENT =
-      ClientOptions.DEFAULT.withSilenceMax(Duration.ofMinutes(5));
+  /** A busy machine must not make a second copy of a write that a test holds back. */
+  private static final ClientOptions STEADY =
+      ClientOptions.DEFAULT.withStallMax(Duration.ofMinutes(5));
+
+  private static final ClientOptions PATIENT = STEADY.withSilenceMax(Duration.ofMinutes(5));
 
   private static final Response.Pong READY = new Response.Pong(true, 1, 0);
 
@@ -62,7 +66,7 @@ class ClientFaultsTest {
   @Test
   void aSubscriberSpendsNoneOfItsDeadlineWhileAReadyNodeHoldsIt() throws Exception {
     nodes.forEach(node -> node.pong = READY);
-    connect(ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(2)));
+    connect(STEADY.withDeadline(Duration.ofSeconds(2)));
     Subscriber subscriber = client.subscribe("t");
     Call first = calls.take();
     assertThat(subscriber.poll(Duration.ofMillis(2500))).isEmpty();
@@ -73,9 +77,66 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aWriteOnANodeThatStallsGoesToASecondLongBeforeItsConnectionEnds() throws Exception {
+    connectToBoth(PATIENT.withStallMax(Duration.ofMillis(60)));
+    nodes.forEach(node -> node.pong = null);
+    CompletableFuture<Saved> saved = write(7);
+    Call first = takeWriteOf(7);
+    Call copy = takeWriteOf(7);
+    assertThat(copy.node()).isNotSameAs(first.node());
+    assertThat(copy.request()).isEqualTo(first.request());
+    first.fail(SqlState.UNAVAILABLE);
+    copy.save(5);
+    assertThat(saved.get().version()).isEqualTo(5);
+  }
+
+  @Test
+  void aSubscriberOnTwoNodesTakesEachVersionOnceFromTheQuicker() throws Exception {
+    connectToBoth(PATIENT.withFollowsOnTwo(true));
+    Subscriber subscriber = client.subscribe("t");
+    Call one = calls.take();
+    one.answer(changes(4, true, 1));
+    Call other = calls.take();
+    assertThat(other.node()).isNotSameAs(one.node());
+    assertThat(subscriber.next().version()).isEqualTo(4);
+
+    one.answer(changes(5, false, 2));
+    other.answer(changes(5, true, 2, 3));
+    assertThat(subscriber.next().rows().size()).isEqualTo(2);
+    one.answer(changes(5, true, 3));
+    one.answer(changes(6, true, 4));
+    assertThat(subscriber.next().version()).isEqualTo(6);
+    // This is the sum of versions 6 and 7, of which the first has been given.
+    other.answer(changes(7, true, 4, 5));
+    assertThat(subscriber.poll(Duration.ofMillis(200))).isEmpty();
+    one.answer(changes(7, true, 5));
+    assertThat(subscriber.next().rows().size()).isOne();
+  }
+
+  /** A node's answer to a write follows its first pong. */
+  private void connectToBoth(ClientOptions options) throws Exception {
+    nodes.forEach(node -> node.pong = READY);
+    connect(options);
+    for (ScriptedNode node : nodes) {
+      awaitWriteOn(node);
+    }
+  }
+
+  /** A busy machine may have made second copies of earlier writes. */
+  private Call takeWriteOf(long key) throws InterruptedException {
+    while (true) {
+      Call call = calls.take();
+      Batch rows = BatchCodec.read(new WireReader(((Request.Write) call.request()).rows().array()));
+      if (Objects.equals(rows.column(0).cell(0), key)) {
+        return call;
+      }
+    }
+  }
+
+  @Test
   void aClientThatPrefersItsFirstNodeLeavesItOnlyWhileItIsNotReady() throws Exception {
     nodes.forEach(node -> node.pong = READY);
-    connect(ClientOptions.DEFAULT.withPrefersFirst(true).withSilenceMax(Duration.ofSeconds(6)));
+    connect(STEADY.withPrefersFirst(true).withSilenceMax(Duration.ofSeconds(6)));
     // Another node may be the first to answer a ping.
     awaitWriteOn(nodes.getFirst());
     for (int write = 0; write < 30; write++) {
@@ -270,7 +331,7 @@ class ClientFaultsTest {
   @Test
   void aPausedNodeGetsNoCallUntilItAnswersAgain() throws Exception {
     nodes.get(1).pong = READY;
-    connect(ClientOptions.DEFAULT);
+    connect(STEADY);
     while (nodes.get(0).connectionsAccepted() < 2) {
       nodeOfNextWrite();
     }
@@ -285,7 +346,7 @@ class ClientFaultsTest {
   @Test
   void aWriteHeldByANodeThatIsCutOffMovesToOneThatIsReady() throws Exception {
     nodes.forEach(node -> node.pong = READY);
-    connect(ClientOptions.DEFAULT);
+    connect(STEADY);
     var _ = write(1);
     Call held = calls.take();
     held.node().pong = new Response.Pong(false, 1, 0);

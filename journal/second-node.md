@@ -1,0 +1,19 @@
+# A second node for the Java client
+
+## The problem
+
+A [late guest](late-guests.md) holds up no other node, but its own clients waited for its whole pause. The Java client gave a silent node new writes for 750 ms, and moved the unanswered ones after 1.5 s.
+
+## Choices
+
+Only the first way of each was built, and all of this is argued: it has scripted tests, and no timed run.
+
+- **A copy follows silence, and not a late answer.** On 800 nodes an answer takes 200 ms or more with no fault, so a copy after 60 ms would double every write. A node that is quiet for 40 ms is pinged instead, and has stalled if that takes 20 ms more.
+- **The wait grows with the usual ping.** In an overload all nodes are slow, and copies would keep the overload going. A ping that takes longer counts only as the present wait, or one pause would hide the next.
+- **The connection stays open.** Closing it would end its subscriptions, and the node usually answers again within a second. Both copies have one idempotency key, so the late one changes nothing.
+- **A subscriber can follow on two nodes, but only if asked.** Moving it on a stall would take a ping every 40 ms on each idle connection, and there may be 60,000. Two streams cost twice as much, but only for those who want them.
+  A node may sum several versions into one. So a stream's version is taken only if that stream has also brought the last rows that were given.
+
+## What it costs
+
+A connection with unanswered writes is pinged once for each 40 ms of silence, where it was pinged four times a second. That has not been measured on a large cluster.
