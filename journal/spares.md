@@ -36,8 +36,10 @@ A slow worker no longer shows. A slow event loop or a pause still does, because 
 
 With pauses everywhere, racing gains more. In a simulation of 81 nodes and three hops, every node but the bystander's was paused for 20 to 100 ms about every 2 s. The log was wide, and guests were still waited for.
 With the spares resting, two seeds had medians of 200 and 216 ms, and longest waits of 489 and 579. With them running, both medians were 157, and the longest waits 343 and 392.
+Once no epoch waited for a guest, the same runs gave 101 and 121 (314 and 347) with resting spares, and 91 and 94 (270 and 290) with running ones.
 
 **One case got worse.** A follower's event loop now relays, and every commit waits for that loop until the log is wide. So a spare whose ticks are late for 3 s rests, and tells its senders. `SparesTest` shows a median under 60 ms after that.
+With the wide log and late guests that case is gone, and `LatenessTest` holds it to the bounds of no fault.
 
 **An owner that can never keep up** still sank the cluster, since it judges writes and stretches its epochs. With rows 2,000 times slower on one owner, writes were refused, and the rule for slow nodes did not fire, because that node got all its CPU time.
 A spare that stays ahead is better evidence than any reading of the CPU: it has the same rows and the same hot keys. Such an owner now hands over after 6 s, and the longest wait was 768 ms. Its workers must also cost more than other owners', or reads, which only owners serve, could mark them all.
