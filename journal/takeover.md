@@ -7,7 +7,7 @@ In the model of 800 nodes, takeover is the step from a p99 of 545 to 1,148 ms do
 
 ## Where it stands
 
-**The log's part is built and checked, and is not in the product.** It is commit `be21f6d9c`, which is in the history of the main branch and not in its files: `git cherry-pick be21f6d9c` brings it back.
+**The log's part is built and checked, and is not in the product.** It is commit `be21f6d9c`, which is in the history of the main branch and not in its files: `git cherry-pick be21f6d9c` brings it back, perhaps with a conflict in the manual.
 The engine cannot use it until the steps below are done, and by itself it only takes two things away (see "What it costs"). No gain has been measured.
 
 | part | what it is |

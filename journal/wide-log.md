@@ -21,14 +21,18 @@ These are a bystander's waits in `LatenessTest`, as median and longest in simula
 A follower is also a guest, and when this was measured every epoch still waited for every guest. So the slow link fell only to a mere guest's figure, and pauses not at all.
 An owner with a slow CPU got worse, from 155 and 240 to 165 and 284, since it sends to six keepers and not two.
 
-On real nodes it gained nothing by itself, as the model had said. These are a bystander's p99 of results in `bench/stalls/stalls.py`, in ms, with one run of each on four cores that other programs kept 85% busy. The answers were right.
+On real nodes it gains nothing until guests may be late, and late guests gain nothing in a pause without it. These are a bystander's p99 of results in `bench/stalls/stalls.py`, in ms, with `--seed 7061 --rate 600 --views 100 --seconds 20 --warm-up 20`.
+Each column is one run, on four cores that were 76 to 91% busy, mostly with other programs. So the first row shows the noise. The answers were right.
 
-| `--rate 600 --views 100 --seconds 20` | format 8's release | with spares and the wide log |
-|---|---|---|
-| no fault | 347 | 504 |
-| a follower stopped for 40 ms of each 60 | 267 | 253 |
-| a follower paused | 721 | 738 |
-| a follower killed | 621 | 618 |
+| a follower is | format 8's release | spares, four of seven | spares, late guests, three of three | the same, four of seven | the same, five of nine |
+|---|---|---|---|---|---|
+| undisturbed, just after the warm-up | 347 | 504 | 234 | 504 | 325 |
+| stopped for 40 ms of each 60 | 267 | 253 | 282 | 222 | 243 |
+| paused for 300 to 800 ms | 721 | 738 | 752 | **235** | 299 |
+| killed | 621 | 618 | 446 | **273** | 245 |
+| *a node's cores during the pauses* | 0.093 | 0.100 | 0.095 | 0.104 | 0.108 |
+
+These runs cannot tell five of nine from four of seven. The default is the cheaper one, and the larger one's gain in a mass kill is only computed.
 
 ## Choices
 
@@ -72,7 +76,7 @@ A complete replica may now lack the last commits. So a shard also waits when fou
 ## Not done
 
 A keeper that cannot keep up is refilled for as long as it lags, and is replaced only if it is marked slow or voted out. Nothing marks it for its lag alone.
-The owner encodes each record once for every keeper.
+The owner encodes each record once for every keeper. The bound that the disks' room puts on a large load does not yet count the logs that a node keeps as a witness.
 
 ## Checks
 
@@ -93,4 +97,5 @@ The shortcuts were also put into the real code, one at a time. These are the see
 | messages of old terms are heard | 60 | not run |
 | a restarted witness stays in its term | 10 | not run |
 
-**A wrong guess.** At first `CrashTest` only stalled random nodes and crashed others, and five of these ten passed 100 seeds. A loss needs the laggards to stay ignorant and the whole quorum to fall silent at once, so the fault has to be aimed.
+**Two wrong guesses.** A refill at first had two pieces in flight, as a lagging keeper has. `SmallDiskTest` then filled the disk of a returning node, which judges its room only by what it has written. So earlier terms go one piece at a time, as before.
+And at first `CrashTest` only stalled random nodes and crashed others, and five of these ten passed 100 seeds. A loss needs the laggards to stay ignorant and the whole quorum to fall silent at once, so the fault has to be aimed.

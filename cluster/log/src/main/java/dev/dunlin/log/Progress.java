@@ -105,10 +105,13 @@ final class Progress {
   }
 
   /**
-   * What a needed keeper lacks of this term is uncommitted, so the owner's user already bounds it.
-   * A window would only slow large writes.
+   * Earlier terms go one piece at a time: a newcomer may be nearly out of disk, and judges its room
+   * only by what it has written. What a needed keeper lacks of this term is uncommitted, so the
+   * owner's user already bounds it, and a window would only slow large writes.
    */
   private boolean hasRoom(long opening) {
-    return (isNeeded && sent >= opening) || flyingBytes < WINDOW_PIECES * storage.pieceBytes();
+    return sent < opening
+        ? flights.isEmpty()
+        : isNeeded || flyingBytes < WINDOW_PIECES * storage.pieceBytes();
   }
 }
