@@ -38,3 +38,5 @@ Many losses were closed by refusing a set-up, and their authors changed or delet
 
 [Keys that move to an added partition](bugs/source-guesses-the-order-of-two-partitions.md#nor-does-an-added-partition) while both records are unread now stall a source with no revisions. So three tests set `accept_partitions`, and check the same rows under the same load:
 `BusyTopicTest`, `GrowthTest.aSourceThatIsBehindGoesOnAfterTwoDoublings`, and the moved key of `SourceTest`, which first asserts the stall. A new case of `GrowthTest` covers the safe way, with no option.
+
+`SavedValuesTest` inserted a time of day into a `DATE` key of a table with revisions, which is [now refused](bugs/post-rounds-nanoseconds.md). It inserts the same date without one, and its deletes are unchanged.

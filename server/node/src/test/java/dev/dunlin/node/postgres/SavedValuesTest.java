@@ -176,6 +176,7 @@ class SavedValuesTest {
     run(ours, "SET TIME ZONE '" + zone + "'");
     String at = "'2027-01-01 11:00'";
     String later = "'2027-01-01 11:00:00.000001'";
+    String day = "'2027-01-01'";
     // The key's type and value, the revision's type, the last one that loses and the next.
     for (List<String> test :
         List.of(
@@ -188,8 +189,8 @@ class SavedValuesTest {
             List.of("INT", "1", "INT", "7", "8", "k = 1 AND (r <= 7 OR r <= 3)"),
             List.of("BOOLEAN", "true", "INT", "7", "8", "k AND r <= 7"),
             List.of("BOOLEAN", "false", "INT", "7", "8", "NOT k AND r <= 7"),
-            List.of("DATE", at, "INT", "7", "8", "k = timestamp '2027-01-01' AND r <= 7"),
-            List.of("DATE", at, "INT", "7", "8", "k = timestamptz '2027-01-01' AND r <= 7"),
+            List.of("DATE", day, "INT", "7", "8", "k = timestamp '2027-01-01' AND r <= 7"),
+            List.of("DATE", day, "INT", "7", "8", "k = timestamptz '2027-01-01' AND r <= 7"),
             List.of("TIMESTAMP", at, "INT", "7", "8", "k = timestamptz " + at + " AND r <= 7"),
             List.of("TIMESTAMPTZ", at, "INT", "7", "8", "k = timestamp " + at + " AND r <= 7"))) {
       run(ours, "DROP TABLE IF EXISTS t");
