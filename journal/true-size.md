@@ -59,4 +59,27 @@ A view that is bounded by `now()` still takes all rows. Its store by time is sha
 
 ## A backlog of expiry
 
-Steps of 4,096 rows need 17 minutes for an overdue hour at the true size, so they now grow. Our first version judged only by time and memory, and its steps outgrew what a pass keeps. Each then read a whole store on the worker. So they also stay under half a pass.
+Steps of 4,096 rows would need about 40 minutes for an overdue hour at the true size, so they now grow. Our first version judged only by time and memory, and its steps outgrew what a pass keeps. Each then read a whole store on the worker. So they also stay under half a pass.
+
+## Measured
+
+These are single runs of `true-size` with one shard, on four cores of a busy machine, with the files in memory. Nothing has been run at the true size, or on separate machines.
+
+With `--share 0.04 --count 3000 --rate 4000 --late-retention`, the scenario shows both stalls of `5a00cb2b`:
+
+| | `5a00cb2b` | now |
+|---|---|---|
+| `slow` | 13.1 s, and 18,314 inputs refused | 6.5 s, and none |
+| `shorten` | unfinished after 45 s, and 10,560 refused | 42.9 s, and none |
+
+With 300 views and 2,000 events/s, that release refused nothing, so the stalls need the full set of views. The drain is about 19,000 rows/s, and the goal of five minutes at the true size needs 67,000.
+We expect longer steps there, since a pass keeps 25 times as much, but have not seen it.
+
+With `--share 0.05 --count 300 --rate 2000`, which is 7.1 million payments, and before builds had their own cursors, in seconds:
+
+| | `limit` | `recent` | `whole` | `filter` | `aggregate` | `since` | `now` | `where` | `join` | `twenty` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `5a00cb2b` | 6.2 | 4.4 | 4.3 | | | | | | | |
+| now | 0.15 | 0.28 | 1.0 | 0.67 | 1.2 | 0.19 | 6.6 | 0.76 | 1.4 | 1.6 |
+
+The release's builds have no figure, since other work took its cores during that run.

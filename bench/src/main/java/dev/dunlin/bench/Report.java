@@ -42,7 +42,7 @@ public record Report(
 
   public boolean passed() {
     return (figures.isSustained() || workload.scenario() == Scenario.FAULTS || !faults.isEmpty())
-        && trueSize().stream().allMatch(part -> part.passed(faults, limit))
+        && tasksPassed()
         && check.isRight()
         && churn.stream().allMatch(changes -> changes.problems().isEmpty());
   }
@@ -123,13 +123,24 @@ public record Report(
                 "sustained %,d events/s, with p99 within %,d ms%s",
                 figures.rate(),
                 limit.toMillis(),
-                check.isRight() ? "" : ", but it does not count without right answers")
+                reservation())
             : line(
                 "result",
                 "NOT SUSTAINED at %,d events/s: %s",
                 figures.rate(),
                 String.join("; ", figures.misses())));
     return String.join("\n", lines);
+  }
+
+  private String reservation() {
+    if (!check.isRight()) {
+      return ", but it does not count without right answers";
+    }
+    return tasksPassed() ? "" : ", but a task FAILED, or held up the load";
+  }
+
+  private boolean tasksPassed() {
+    return trueSize().stream().allMatch(part -> part.passed(faults, limit));
   }
 
   /** One line. */
