@@ -18,7 +18,16 @@ The agreement did more than fetch writes. It kept every guest within one epoch o
 | frozen until it is voted out | 1,500 | 58 |
 | killed | 500 | 58 |
 
-A follower is a guest too. With [the wide log](wide-log.md), its six harms gave 59 to 61 ms, where the bounds had been 160 to 1,500. That was measured together with [logging first](write-route.md), which has 60 ms with no fault.
+A follower is a guest too. With [the wide log](wide-log.md), its six harms gave 59 to 61 ms, where the bounds had been 160 to 1,500. That was measured together with [logging first](log-first.md), which has 60 ms with no fault.
+
+On real processes, `stalls.py --seed 91611 --nodes 13 --views 60 --rate 400 --seconds 20` gave these p99s of a bystander's results, in ms. Each build ran once, on four busy cores, with right answers.
+The new one has the spares and the wide log too.
+
+| phase | format 8 | now |
+|---|---|---|
+| quiet | 222 | 236 |
+| a guest with no replica pauses | 772 | 210 |
+| a follower pauses | 632 | 215 |
 
 ## Choices
 
@@ -50,7 +59,13 @@ A new routing term had cleaned up after every guest. Each of these now has its o
 - A starved spare used to slow the cluster down to its own pace. Now its event loop fell ever further behind, and took too few samples to notice that it should rest. Three late ticks in a row now show it.
 - An owner that hands its shard over becomes a guest with no change of tenure. If it is paused at that moment, it still takes its catalog for current. So definitions do wait for one thing: that each guest has attached once in the term.
 
+## Checks
+
+470 seeds with `--guests` passed, from 100,610,000 on: 100 with `--streaming`, 100 with `--banking`, and the rest mixed. 60 of them had the spares, and none the wide log. `dunlin chaos` has not been run.
+One build had four shortcuts on purpose: no inquiry, no check of a batch's catalog, no window, and 10 s for a small commit. `LateGuestsTest` failed in the case for each. Its case for a subscriber's snapshot passed even so, since a new feed waits for the host anyway.
+
 ## What it costs
 
 A SQL statement on a guest waits for one round trip to the host, and a fresh read for two. Each guest has one more link.
+Pushing costs messages: before the spares, `EpochCostTest` counted 23.2 for each node and epoch, where it had 19.4. A busy guest has since stopped asking for versions.
 A guest that is always slow still holds its commits' epochs open, for as long as its attempts need. Running the commit on the host would end that.

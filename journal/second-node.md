@@ -4,9 +4,14 @@
 
 A [late guest](late-guests.md) holds up no other node, but its own clients waited for its whole pause. The Java client gave a silent node new writes for 750 ms, and moved the unanswered ones after 1.5 s.
 
+## What it gains
+
+In the runs of [late guests](late-guests.md#what-it-gains), the p99 of all writes' acknowledgments while a guest paused was 794 ms with format 8, and 261 now, against 267 with no fault. That includes the paused node's own clients.
+The p99 of all results stayed high, at 823 and 744 ms, since the benchmark's subscribers follow on one node. Following on two has a scripted test, and no timed run.
+
 ## Choices
 
-Only the first way of each was built, and all of this is argued: it has scripted tests, and no timed run.
+Only the first way of each was built.
 
 - **A copy follows silence, and not a late answer.** On 800 nodes an answer takes 200 ms or more with no fault, so a copy after 60 ms would double every write. A node that is quiet for 40 ms is pinged instead, and has stalled if that takes 20 ms more.
 - **The wait grows with the usual ping.** In an overload all nodes are slow, and copies would keep the overload going. A ping that takes longer counts only as the present wait, or one pause would hide the next.
