@@ -83,3 +83,6 @@ With `--share 0.05 --count 300 --rate 2000`, which is 7.1 million payments, and 
 | now | 0.15 | 0.28 | 1.0 | 0.67 | 1.2 | 0.19 | 6.6 | 0.76 | 1.4 | 1.6 |
 
 The release's builds have no figure, since other work took its cores during that run.
+
+With `--epoch-millis 1000`, `filter` took 1.0 s, `aggregate` 1.4 s and `twenty` 2.9 s. That says little about 800 nodes, since epochs came several times as often during the builds.
+What counts there is the number of epochs, and `LargeHistoryTest` holds a selective build under 30. Its steps still start at 32 rows and come one at a time, so it takes longer where every epoch must.
