@@ -1,12 +1,13 @@
 import { repeat, report, run, select, sqlName } from "./api.js";
 import { badge, card, html, meter, note, refresh } from "./dom.js";
-import { bytes, compact, counted, whole } from "./format.js";
+import { bytes, counted, whole } from "./format.js";
 import { highlight } from "./highlight.js";
 import { listing } from "./listing.js";
 import { openInEditor } from "./sql.js";
 
-/** @typedef {{rowsPerSecond: number | null, bytes: number, lagVersions: number, operators: number[], shared: number}} Cost */
-/** @typedef {{name: string, version: number, state: string, percent: number, secondsLeft: string | null, errorRows: number, reason: string | null, sql: string, cost?: Cost}} Query */
+/** @typedef {{rowsPerSecond: number | null, lagVersions: number, operators: number[], shared: number}} Cost */
+/** @typedef {{name: string, version: number, state: string, percent: number, secondsLeft: string | null, errorRows: number, reason: string | null, sql: string, owner: string, use?: Use, cost?: Cost}} Query */
+/** @typedef {{cores: number, memory: number, disk: number, lag: number}} Use */
 
 /** Only an administrator is told. @returns {Promise<Map<string, Cost>>} */
 export const costs = () =>
@@ -88,6 +89,29 @@ async function describe({ name, version, state, errorRows, reason, sql, cost }) 
   );
 }
 
+/**
+ * @param {string} title @param {string} help @param {keyof Use} part @param {(value: number) => string} format
+ * @returns {import("./listing.js").Field<Query>}
+ */
+const figure = (title, help, part, format) => ({
+  title,
+  help,
+  kind: "number",
+  value: ({ use }) => use?.[part] ?? -1,
+  cell: ({ use }) => (use ? format(use[part]) : "–"),
+});
+
+/** @param {Record<string, string | null>} row @returns {Use | undefined} */
+function useOf({ recent_cores, memory_bytes, disk_bytes, lag_versions }) {
+  if (recent_cores === null) return undefined;
+  return {
+    cores: Number(recent_cores),
+    memory: Number(memory_bytes),
+    disk: Number(disk_bytes),
+    lag: Number(lag_versions),
+  };
+}
+
 /** @param {AbortSignal} signal */
 export function queries(signal) {
   let costliest = 1;
@@ -108,32 +132,19 @@ export function queries(signal) {
         cell: ({ name, version }) => html("span", {}, html("b", {}, name), html("span", "aside", `v${version}`)),
       },
       { title: "State", value: ({ state }) => STATES.indexOf(state), cell: state },
+      { title: "Owner", value: ({ owner }) => owner },
       {
-        title: "Cost, rows/s",
-        help: "The rows that its operators take and give. Views that share an operator bear equal parts",
-        value: ({ cost }) => cost?.rowsPerSecond ?? -1,
-        cell: ({ cost }) =>
-          typeof cost?.rowsPerSecond === "number"
-            ? meter(cost.rowsPerSecond / costliest, compact(cost.rowsPerSecond))
-            : "–",
+        title: "CPU, cores",
+        help: "What it has kept busy in about the last ten seconds",
+        value: ({ use }) => use?.cores ?? -1,
+        cell: ({ use }) => (use ? meter(use.cores / costliest, use.cores.toFixed(3)) : "–"),
       },
-      {
-        title: "Memory",
-        help: "Its part of its operators' state",
-        kind: "number",
-        value: ({ cost }) => cost?.bytes ?? -1,
-        cell: ({ cost }) => (cost ? bytes(cost.bytes) : "–"),
-      },
-      {
-        title: "Lag",
-        help: "Versions that have begun, and that it has yet to finish",
-        kind: "number",
-        value: ({ cost }) => cost?.lagVersions ?? -1,
-        cell: ({ cost }) => `${cost?.lagVersions ?? "–"}`,
-      },
+      figure("Memory", "Its part of its operators' state", "memory", bytes),
+      figure("Disk", "Its part of its operators' files, on one replica", "disk", bytes),
+      figure("Lag", "Versions that have begun, and that it has yet to finish", "lag", whole),
     ],
     key: ({ name, version }) => `${name} ${version}`,
-    text: ({ name, state, sql }) => `${name} ${state} ${sql}`,
+    text: ({ name, state, owner, sql }) => `${name} ${state} ${owner} ${sql}`,
     empty: "No query yet, or none that you may see. CREATE MATERIALIZED VIEW makes one.",
     sortBy: 1,
     onPick: (query) => {
@@ -167,9 +178,7 @@ export function queries(signal) {
   }
 
   async function look() {
-    const listing =
-      "SELECT name, query_version, state, percent_built, seconds_left, error_rows, reason, sql FROM dunlin.queries";
-    const [rows, byName] = await Promise.all([select(listing), costs()]);
+    const [rows, byName] = await Promise.all([select("SELECT * FROM dunlin.queries"), costs()]);
     all = rows.map((row) => ({
       name: `${row.name}`,
       version: Number(row.query_version),
@@ -179,9 +188,11 @@ export function queries(signal) {
       secondsLeft: row.seconds_left,
       reason: row.reason,
       sql: `${row.sql}`,
+      owner: `${row.owner}`,
+      use: useOf(row),
       cost: row.state === "live" ? byName.get(`${row.name}`) : undefined,
     }));
-    costliest = all.reduce((most, { cost }) => Math.max(most, cost?.rowsPerSecond ?? 0), 1);
+    costliest = all.reduce((most, { use }) => Math.max(most, use?.cores ?? 0), 0.01);
     list.update(all);
     const counts = STATES.map((word) => ({
       word,
@@ -193,7 +204,7 @@ export function queries(signal) {
 
   /** With no answer, no view is known to be live. */
   function onStale() {
-    list.doubt(all.map((query) => ({ ...query, state: "unknown", cost: undefined })));
+    list.doubt(all.map((query) => ({ ...query, state: "unknown", use: undefined, cost: undefined })));
     refresh(summary, "");
   }
 

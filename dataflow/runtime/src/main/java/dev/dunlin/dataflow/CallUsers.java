@@ -41,15 +41,12 @@ final class CallUsers {
   private final IdentityHashMap<Object, List<User>> found = new IdentityHashMap<>();
 
   CallUsers(Node source, Epoch epoch) {
+    this(source, epoch.watchers, losingFeeds(source, epoch));
+  }
+
+  CallUsers(Node source, Watchers watchers, List<Edge> otherFeeds) {
     List<Expr> own = new ArrayList<>(Blame.ownExpressions(source.operator().step()));
-    int number = source.operator().number();
-    List<Edge> edges = new ArrayList<>(source.allFeeds());
-    // A feed that has just gone still takes its rows back.
-    epoch.handouts(source.operator().stage()).stream()
-        .filter(handout -> handout.operator() == number)
-        .flatMap(handout -> handout.slices().stream())
-        .forEach(slice -> edges.addAll(slice.losing()));
-    for (Edge edge : edges) {
+    for (Edge edge : Lists.concat(source.allFeeds(), otherFeeds)) {
       List<Expr> expressions =
           Stream.concat(edge.conditions().stream(), edge.columns().stream())
               .map(CompiledExpression::expression)
@@ -62,7 +59,7 @@ final class CallUsers {
         add(new Target(edge.target(), expressions));
       }
     }
-    for (ViewPlan view : epoch.watchers.of(number)) {
+    for (ViewPlan view : watchers.of(source.operator().number())) {
       add(
           new Tail(
               view,
@@ -70,6 +67,15 @@ final class CallUsers {
                   List.of(Ops.and(List.copyOf(view.tail().conditions()))), view.tail().columns())));
     }
     add(new Own(own));
+  }
+
+  /** A feed that has just gone still takes its rows back. */
+  private static List<Edge> losingFeeds(Node source, Epoch epoch) {
+    return epoch.handouts(source.operator().stage()).stream()
+        .filter(handout -> handout.operator() == source.operator().number())
+        .flatMap(handout -> handout.slices().stream())
+        .flatMap(slice -> slice.losing().stream())
+        .toList();
   }
 
   /** Empty for a call that is in none of their expressions. */

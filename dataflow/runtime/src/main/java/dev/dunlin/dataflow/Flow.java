@@ -1,5 +1,7 @@
 package dev.dunlin.dataflow;
 
+import java.util.stream.Stream;
+import com.carrotsearch.hppc.IntLongHashMap;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -152,6 +154,7 @@ final class Flow implements ShardFlow {
     deferredInput.countEpoch();
     operators.age(epoch);
     SharedPlan shared = (SharedPlan) epochPlan;
+    operators.cpu.settleIfDue(MeterHost.current().elapsedNanos(), watchers(shared, watched));
     open.add(
         new Epoch(
             epoch,
@@ -384,15 +387,22 @@ final class Flow implements ShardFlow {
   public List<OperatorUse> uses() {
     Map<Integer, Long> lags = new TreeMap<>();
     cursors.forEach(cursor -> lags.put(cursor.stage.number(), lastOpened + 1 - cursor.epoch));
-    return operators.plan().nodes().values().stream()
-        .map(node -> operators.get(node.operator().number()))
+    IntLongHashMap diskBytes = new IntLongHashMap();
+    shard.state().forEachStoredLength((store, length) -> {
+      if (StoreNumbers.isOfOperator(store)) {
+        diskBytes.addTo(StoreNumbers.operatorOf(store), length);
+      }
+    });
+    return Stream.concat(operators.all().stream()
         .map(each ->
             new OperatorUse(
                 each.number,
                 each.rowCount,
                 each.bytes,
-                each.cpuNanos,
-                lags.getOrDefault(each.node.operator().stage(), 0L)))
+                diskBytes.get(each.number),
+                each.account.nanos(),
+                each.account.recentNanosPerSecond(),
+                lags.getOrDefault(each.node.operator().stage(), 0L))), operators.cpu.tailUses().stream())
         .toList();
   }
 

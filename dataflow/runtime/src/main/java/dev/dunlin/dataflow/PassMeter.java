@@ -308,6 +308,10 @@ final class PassMeter extends Meter {
     if (operator == null) {
       return true;
     }
+    if (operator.timedCalls == null) {
+      operator.timedCalls = new TimedCalls();
+    }
+    operator.timedCalls.begin(call);
     admitted = call;
     valueStartNanos = NO_LONG_VALUE;
     if (overruns.takeStops(host.stops(), epoch.plan)) {
@@ -399,6 +403,9 @@ final class PassMeter extends Meter {
 
   @Override
   public void computedLarge(Object call, int rowCount, long nanos) {
+    if (operator != null && operator.timedCalls != null) {
+      operator.timedCalls.end(call, nanos);
+    }
     if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
         && operator != null
         && (callNanos.total > PLAIN_CALLS_NANOS_MAX || OpenEnded.isIn((Expr) call))) {

@@ -80,8 +80,13 @@ final class Running {
   /** What {@link #rowCount} was at some past time, which evictions move halfway to the present. */
   long rowCountBefore;
 
-  /** The CPU time that it has taken, with its feeds. */
+  /** The CPU time that it has taken, with its feeds, since the accounts were last settled. */
   long cpuNanos;
+
+  /** The part of that which calls have taken, if any. */
+  @Nullable TimedCalls timedCalls;
+
+  final CpuAccounts.Account account = new CpuAccounts.Account();
 
   /** The size of its caches when it was last weighed. */
   long bytes;

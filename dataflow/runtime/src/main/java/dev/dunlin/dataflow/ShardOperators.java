@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
@@ -20,6 +21,7 @@ final class ShardOperators {
   final DeferredInput deferredInput;
   final CacheEvictor evictor;
   final ExpiringOperators expiring = new ExpiringOperators();
+  final CpuAccounts cpu = new CpuAccounts(this);
   final Halts halts = new Halts();
   final Map<RelationId, Running> tables = new TreeMap<>();
   final Map<Integer, Running> timeTests = new TreeMap<>();
@@ -42,6 +44,10 @@ final class ShardOperators {
 
   Running get(int number) {
     return operators.get(number);
+  }
+
+  List<Running> all() {
+    return plan.nodes().values().stream().map(node -> get(node.operator().number())).toList();
   }
 
   boolean has(int number) {

@@ -9,8 +9,10 @@ import java.util.Map;
  *
  * @param sampledShare the part of the ring that those shards hold, from 0 to 1
  * @param operatorsByView by each view's name, all operators that its rows pass, its last one first
+ * @param tailsByView by each view's name, the place in {@code operators} of its own last steps
  */
 public record Workings(
     double sampledShare,
     Map<Integer, OperatorUse> operators,
-    Map<String, List<Integer>> operatorsByView) {}
+    Map<String, List<Integer>> operatorsByView,
+    Map<String, Integer> tailsByView) {}

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
@@ -158,18 +159,20 @@ final class StatisticsCollector {
         Optional.of(homes),
         false,
         result,
-        answers -> new Workings(share, Uses.ofCluster(answers), operatorsByView(epochCatalog)));
+        answers -> workings(share, Uses.ofCluster(answers), epochCatalog));
   }
 
-  private static Map<String, List<Integer>> operatorsByView(EpochCatalog epochCatalog) {
+  private static Workings workings(double share, Map<Integer, OperatorUse> uses, EpochCatalog epochCatalog) {
+    Map<String, Integer> tails = new TreeMap<>();
     Map<String, List<Integer>> operators = new TreeMap<>();
     for (Relation relation : epochCatalog.catalog().relations()) {
       if (relation instanceof Relation.View
           && epochCatalog.plan().suspension(relation.id()).isEmpty()) {
         operators.put(relation.name(), epochCatalog.plan().operatorsOf(relation.id()));
+        tails.put(relation.name(), OperatorUse.tailOf(relation.id().number()));
       }
     }
-    return operators;
+    return new Workings(share, uses, operators, tails);
   }
 
   /**

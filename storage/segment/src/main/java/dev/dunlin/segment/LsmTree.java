@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -360,6 +361,16 @@ public final class LsmTree {
   /** How much memory the segments' indexes and filters may take. Any thread may call. */
   public void limitCache(long bytes) {
     cache.limitTo(bytes);
+  }
+
+  /** Gives each store's bytes in each of the files that has any. */
+  public void forEachStoredLength(LongLongProcedure action) {
+    for (Segment segment : files.manifest().segments()) {
+      Directory runs = segment.directory();
+      for (int place = 0; place < runs.size(); place++) {
+        action.apply(runs.store(place), runs.length(place));
+      }
+    }
   }
 
   /** The memory of the rows that are not read from files yet. */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /** The answer to {@link Question.Uses}, as rows. */
 public final class Uses {
-  private static final List<Type> TYPES = Collections.nCopies(5, Type.BIGINT);
+  private static final List<Type> TYPES = Collections.nCopies(7, Type.BIGINT);
 
   private Uses() {}
 
@@ -24,7 +24,9 @@ public final class Uses {
             (long) use.operator(),
             use.rowCount(),
             use.bytes(),
+            use.diskBytes(),
             use.cpuNanos(),
+            use.recentCpuNanosPerSecond(),
             use.lagEpochs()));
     return rows.build();
   }
@@ -39,7 +41,7 @@ public final class Uses {
       for (int row = 0; row < cells[0].length; row++) {
         OperatorUse use =
             new OperatorUse(
-                (int) cells[0][row], cells[1][row], cells[2][row], cells[3][row], cells[4][row]);
+                (int) cells[0][row], cells[1][row], cells[2][row], cells[3][row], cells[4][row], cells[5][row], cells[6][row]);
         uses.merge(use.operator(), use, OperatorUse::plus);
       }
     }

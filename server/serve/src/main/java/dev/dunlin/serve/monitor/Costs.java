@@ -1,5 +1,12 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.User;
+import static java.util.Objects.requireNonNull;
+import dev.dunlin.core.Lists;
 import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Workings;
@@ -10,7 +17,10 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates what each view costs. Views that share an operator bear equal parts of it. */
+/**
+ * Estimates what each view costs. A view bears the functions in its own conditions and expressions,
+ * and an equal part of the rest of each operator that it shares.
+ */
 public final class Costs {
   private static final Duration AGE_MAX = Duration.ofSeconds(1);
 
@@ -22,12 +32,15 @@ public final class Costs {
    *
    * @param rowsPerSecond is null until there are two samples
    * @param cpuMillis since the shards were loaded
+   * @param recentCores the cores that it has kept busy in about the last ten seconds
    * @param shared how many of its operators other views use too
    */
   public record Cost(
       @Nullable Long rowsPerSecond,
       long bytes,
+      long diskBytes,
       long cpuMillis,
+      double recentCores,
       long lagVersions,
       List<Integer> operators,
       long shared) {}
@@ -44,6 +57,16 @@ public final class Costs {
   /** Empty while the cluster does not answer. */
   public Map<String, Cost> byView() {
     return workings.get(AGE_MAX).map(this::update).orElse(Map.of());
+  }
+
+  /** The name of the user to whom a view is charged. An index is charged to its table's owner. */
+  public static String ownerOf(Relation view, Catalog catalog) {
+    Relation owned =
+        view instanceof Relation.View index && index.kind() == Relation.Kind.INDEX
+            ? catalog.find(Rels.relations(index.query()).getFirst()).orElse(view)
+            : view;
+    Access access = catalog.access();
+    return access.user(access.rights(owned.name()).owner()).orElse(User.ADMIN).name();
   }
 
   @SuppressWarnings("ReferenceEquality") // One sample may be given again.
@@ -67,8 +90,11 @@ public final class Costs {
         .forEach((view, operators) -> {
           double rows = 0;
           double bytes = 0;
+          double diskBytes = 0;
           double cpuNanos = 0;
-          for (int number : operators) {
+          double recentNanos = 0;
+          int tail = requireNonNull(now.tailsByView().get(view));
+          for (int number : Lists.concat(operators, List.of(tail))) {
             double part = 1 / now.sampledShare() / (double) readers.getOrDefault(number, 1L);
             OperatorUse use = use(now, number);
             // A shard that has moved counts from 0 again.
@@ -77,14 +103,18 @@ public final class Costs {
                     ? 0
                     : part * (double) Math.max(0, use.rowCount() - use(before, number).rowCount());
             bytes += part * (double) use.bytes();
+            diskBytes += part * (double) use.diskBytes();
             cpuNanos += part * (double) use.cpuNanos();
+            recentNanos += part * (double) use.recentCpuNanosPerSecond();
           }
           costs.put(
               view,
               new Cost(
                   before == null ? null : Math.round(rows / seconds),
                   Math.round(bytes),
+                  Math.round(diskBytes),
                   Math.round(cpuNanos / 1e6),
+                  (double) Math.round(recentNanos / 1e3) / 1e6,
                   use(now, operators.getFirst()).lagEpochs(),
                   operators,
                   operators.stream()
@@ -97,6 +127,6 @@ public final class Costs {
   }
 
   private static OperatorUse use(Workings workings, int operator) {
-    return workings.operators().getOrDefault(operator, new OperatorUse(operator, 0, 0, 0, 0));
+    return workings.operators().getOrDefault(operator, OperatorUse.none(operator));
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.plan.Relation;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
@@ -38,6 +39,8 @@ final class ViewMetrics {
               view,
               (double) cost.cpuMillis() / 1000);
           add(registry, "dunlin.view.memory.bytes", "The memory of a view", view, cost.bytes());
+          add(registry, "dunlin.view.disk.bytes", "The files of a view, on one replica", view, cost.diskBytes());
+          add(registry, "dunlin.view.recent.cores", "The cores that a view has lately kept busy", view, cost.recentCores());
           add(
               registry,
               "dunlin.view.lag.versions",
@@ -47,6 +50,14 @@ final class ViewMetrics {
         });
     if (database.status().ready()) {
       Catalog catalog = database.catalog();
+      for (Relation relation : catalog.relations()) {
+        if (relation instanceof Relation.View) {
+          Gauge.builder("dunlin.view.owner", () -> 1)
+              .description("Names the owner of a view")
+              .tags("view", relation.name(), "owner", Costs.ownerOf(relation, catalog))
+              .register(registry);
+        }
+      }
       database
           .errorCounts()
           .exceptionally(_ -> Map.of())

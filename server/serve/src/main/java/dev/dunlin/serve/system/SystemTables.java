@@ -142,7 +142,8 @@ public record SystemTables(
     Listing rows =
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
-                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT, seconds_left:BIGINT");
+                + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT,"
+ + " seconds_left:BIGINT, owner, recent_cores:DOUBLE, disk_bytes:BIGINT");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
@@ -189,7 +190,10 @@ public record SystemTables(
             isOpen ? errorsByView.get(view.id()) : null,
             state instanceof ViewState.Building building
                 ? building.timeLeft().map(Duration::toSeconds).orElse(null)
-                : null);
+                : null,
+            Costs.ownerOf(view, catalog.get()),
+            cost.map(Costs.Cost::recentCores).map(Double::doubleToLongBits).orElse(null),
+            cost.map(Costs.Cost::diskBytes).orElse(null));
       }
     }
     return rows;
