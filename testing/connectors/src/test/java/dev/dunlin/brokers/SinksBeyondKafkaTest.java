@@ -109,8 +109,6 @@ class SinksBeyondKafkaTest {
 
     pair.here("UPDATE @ SET n = id");
     awaitStall("check constraint");
-    pair.here("UPDATE @ SET n = id - 1");
-    awaitStall("is in error");
     assertThat(pair.there(all)).containsExactly("1|10", "2|5");
     pair.here("UPDATE @ SET n = 50");
     awaitSameThere(all);
@@ -118,6 +116,29 @@ class SinksBeyondKafkaTest {
     pair.there("DELETE FROM @_v");
     pair.here("UPDATE @ SET n = 25 WHERE id = 1");
     awaitSameThere(all);
+  }
+
+  @Test
+  void aRowInErrorIsLeftOutAndReportedUnlessItsDeleteWouldLoseMore() throws Exception {
+    pair.here(
+        "CREATE TABLE @ (id INT PRIMARY KEY, n INT); INSERT INTO @ VALUES (1, 10), (2, 20), (3, 0); CREATE MATERIALIZED VIEW @_v AS SELECT id, 100 / n AS q FROM @");
+    pair.sinkToTable("@_v", "");
+    String all = "SELECT id, q FROM @_v ORDER BY id";
+    Rig.await(() -> pair.there(all), List.of("1|10", "2|5"));
+    pair.here("UPDATE @ SET n = CASE id WHEN 1 THEN 0 ELSE 50 END");
+    Rig.await(() -> pair.there(all), List.of("2|2", "3|2"));
+    Rig.await(
+        () -> pair.here("SELECT state FROM dunlin.sinks WHERE last_error LIKE '%lacks rows%'"),
+        List.of("running"));
+    pair.here("DELETE FROM @ WHERE id = 1");
+    awaitSameThere(all);
+
+    pair.there("ALTER TABLE @_v ADD note TEXT; UPDATE @_v SET note = 'seen'");
+    pair.here("UPDATE @ SET n = 0 WHERE id = 2");
+    awaitStall("is in error");
+    pair.here("UPDATE @ SET n = 25 WHERE id = 2");
+    awaitSameThere(all);
+    assertThat(pair.there("SELECT note FROM @_v")).containsExactly("seen", "seen");
   }
 
   @Test
@@ -130,7 +151,7 @@ class SinksBeyondKafkaTest {
     pair.there(
         "CREATE TABLE notes (id INT REFERENCES @_v (id)); INSERT INTO notes VALUES (1), (2)");
     pair.here("UPDATE @ SET n = 0 WHERE id = 2");
-    awaitStall("is in error");
+    awaitStall("foreign key");
     assertThat(pair.there("SELECT version > 0 FROM dunlin_sinks")).containsExactly("t");
     pair.here(
         "DELETE FROM @ WHERE id = 3; INSERT INTO @ VALUES (4, 25); UPDATE @ SET n = 50 WHERE id = 2");

@@ -129,6 +129,10 @@ public record Progress(
   }
 
   Progress stalledBy(String cause, @Nullable Long newLag) {
+    return withError(cause, newLag, true);
+  }
+
+  Progress withError(String cause, @Nullable Long newLag, boolean isStalled) {
     return new Progress(
         connector,
         part,
@@ -138,7 +142,7 @@ public record Progress(
         exposure,
         newLag,
         node,
-        true,
+        isStalled,
         cause,
         nowMicros(),
         reportedAtMicros,

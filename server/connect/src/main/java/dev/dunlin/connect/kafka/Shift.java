@@ -192,6 +192,15 @@ final class Shift implements ReaderHost, SinkHost {
   }
 
   @Override
+  public void reportLeftOut(String cause) {
+    if (!cause.equals(requireNonNull(progress.get(0)).error())) {
+      LOG.log(Level.WARNING, "%s goes on: %s".formatted(connector, cause));
+    }
+    progress.replaceAll((_, row) -> row.withError(cause, row.lag(), row.stalled()));
+    reportNow();
+  }
+
+  @Override
   public void delayNextTry(Duration pause) {
     nextPauseMillisMin = pause.toMillis();
   }

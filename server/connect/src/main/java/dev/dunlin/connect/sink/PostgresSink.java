@@ -1,5 +1,6 @@
 package dev.dunlin.connect.sink;
 
+import dev.dunlin.core.ChangeOp;
 import dev.dunlin.connect.upstream.UpstreamDatabase;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
@@ -191,6 +192,10 @@ public final class PostgresSink {
           part.isPresent();
           part = watch.excusing(() -> feed.more(false))) {
         target.apply(part.get(), inserts);
+        if (part.get().ops().contains(ChangeOp.ERROR)) {
+          host.reportLeftOut(
+              "The table lacks rows that are in error in the view. A SELECT from the view gives the cause.");
+        }
       }
     }
     target.finish(saved);

@@ -1,5 +1,6 @@
 package dev.dunlin.connect.sink;
 
+import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -67,6 +68,10 @@ public final class SinkFeed implements AutoCloseable {
     firstVersionToReport = host.database().status().version();
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
+    if (Destination.of(host.connector().options()) == Destination.POSTGRESQL) {
+      // A table has no place for an error. A row that fails is then deleted, and inserted once it is right.
+      subscription.hideFailedRows();
+    }
     next = subscription.next();
   }
 

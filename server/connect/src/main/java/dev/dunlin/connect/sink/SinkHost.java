@@ -41,6 +41,9 @@ public interface SinkHost {
    */
   void reportWaiting(String cause);
 
+  /** Shows an error, though the sink goes on. It returns once that is saved. */
+  void reportLeftOut(String cause);
+
   /** Logs what the writer has found out. The writer is then replaced. */
   void alter(Map<Option, String> learned);
 

@@ -229,9 +229,9 @@ final class TargetTable {
         case INSERT -> isInsert[row] = 1;
         case REPLACE -> update(rows, row);
         case DELETE, EXPIRE -> delete(rows, row);
-        case ERROR, CLEAR ->
-            throw new SQLException(
-                "A row of the view is in error. A SELECT from the view gives the cause.");
+        // These two stand alone, and the table lacks their rows.
+        case ERROR -> checkMayLeaveOut();
+        case CLEAR -> {}
       }
     }
     Batch added = new Buckets(isInsert, 2).take(rows, 1);
@@ -243,6 +243,14 @@ final class TargetTable {
       insert(inserts.next());
     }
     insert(added);
+  }
+
+  /** A row in error is expected back, so its delete must not take anything else with it. */
+  private void checkMayLeaveOut() throws SQLException {
+    if (shape.seesDeletes() || shape.columns().size() > fields.size()) {
+      throw new SQLException(
+          "A row of the view is in error, and the table has triggers or columns of its own, so the row cannot be left out. A SELECT from the view gives the cause.");
+    }
   }
 
   private void delete(Batch rows, int row) throws SQLException {

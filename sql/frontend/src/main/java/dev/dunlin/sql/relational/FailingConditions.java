@@ -39,7 +39,8 @@ public final class FailingConditions {
 
   /**
    * Whether a row that a view would leave out can put another in doubt, such as its group, or its
-   * partner in a join.
+   * partner in a join. A condition above the last step that combines rows, such as a HAVING, puts only
+   * its own row in doubt.
    */
   public static boolean maySpreadIn(Relation.View view, Catalog catalog) {
     if (catalog.find(view.id()).isEmpty()
@@ -47,18 +48,18 @@ public final class FailingConditions {
       // It has been replaced, and the plan of one of its inputs is gone.
       return true;
     }
-    return areIn(view.query(), catalog) && combinesRows(view.query(), catalog, new HashSet<>());
+    return combinesDoubts(view.query(), catalog, new HashSet<>());
   }
 
-  private static boolean combinesRows(Rel plan, Catalog catalog, Set<RelationId> seen) {
+  private static boolean combinesDoubts(Rel plan, Catalog catalog, Set<RelationId> seen) {
     return switch (plan) {
       case Rel.Scan scan ->
           seen.add(scan.relation())
               && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view
-              && combinesRows(view.query(), catalog, seen);
+              && combinesDoubts(view.query(), catalog, seen);
       case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Timed _, Rel.Union _ ->
-          Rels.inputs(plan).stream().anyMatch(input -> combinesRows(input, catalog, seen));
-      case Rel.Join _, Rel.AsOf _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> true;
+          Rels.inputs(plan).stream().anyMatch(input -> combinesDoubts(input, catalog, seen));
+      case Rel.Join _, Rel.AsOf _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> areIn(plan, catalog);
     };
   }
 
