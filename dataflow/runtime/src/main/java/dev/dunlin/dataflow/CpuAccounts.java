@@ -1,15 +1,16 @@
 package dev.dunlin.dataflow;
 
-import com.carrotsearch.hppc.cursors.ObjectCursor;
-import com.carrotsearch.hppc.cursors.IntObjectCursor;
 import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.cursors.IntObjectCursor;
+import com.carrotsearch.hppc.cursors.ObjectCursor;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Charges a shard's CPU time to those who have caused it. An operator runs the conditions and
- * expressions of all its feeds and views, so the time of each {@linkplain TimedCalls timed call} moves
- * from its account to those of the call's users. Nothing that a shard stores depends on these.
+ * expressions of all its feeds and views, so the time of each {@linkplain TimedCalls timed call}
+ * moves from its account to those of the call's users. Nothing that a shard stores depends on
+ * these.
  */
 final class CpuAccounts {
   private static final long SETTLING_NANOS = 2_000_000_000;
@@ -77,15 +78,15 @@ final class CpuAccounts {
   List<OperatorUse> tailUses() {
     List<OperatorUse> uses = new ArrayList<>();
     for (IntObjectCursor<Account> tail : tails) {
-        uses.add(
-            new OperatorUse(
-                OperatorUse.tailOf(tail.key),
-                0,
-                0,
-                0,
-                tail.value.nanos(),
-                tail.value.recentNanosPerSecond(),
-                0));
+      uses.add(
+          new OperatorUse(
+              OperatorUse.tailOf(tail.key),
+              0,
+              0,
+              0,
+              tail.value.nanos(),
+              tail.value.recentNanosPerSecond(),
+              0));
     }
     return uses;
   }
@@ -111,7 +112,9 @@ final class CpuAccounts {
     return switch (user) {
       case CallUsers.Own _ -> source.account;
       case CallUsers.Target target ->
-          operators.has(target.operator()) ? operators.get(target.operator()).account : new Account();
+          operators.has(target.operator())
+              ? operators.get(target.operator()).account
+              : new Account();
       case CallUsers.Tail tail -> {
         int view = tail.view().id().number();
         if (!tails.containsKey(view)) {

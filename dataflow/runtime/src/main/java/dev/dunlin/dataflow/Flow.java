@@ -1,10 +1,9 @@
 package dev.dunlin.dataflow;
 
-import java.util.stream.Stream;
-import com.carrotsearch.hppc.IntLongHashMap;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -388,21 +388,25 @@ final class Flow implements ShardFlow {
     Map<Integer, Long> lags = new TreeMap<>();
     cursors.forEach(cursor -> lags.put(cursor.stage.number(), lastOpened + 1 - cursor.epoch));
     IntLongHashMap diskBytes = new IntLongHashMap();
-    shard.state().forEachStoredLength((store, length) -> {
-      if (StoreNumbers.isOfOperator(store)) {
-        diskBytes.addTo(StoreNumbers.operatorOf(store), length);
-      }
-    });
-    return Stream.concat(operators.all().stream()
-        .map(each ->
-            new OperatorUse(
-                each.number,
-                each.rowCount,
-                each.bytes,
-                diskBytes.get(each.number),
-                each.account.nanos(),
-                each.account.recentNanosPerSecond(),
-                lags.getOrDefault(each.node.operator().stage(), 0L))), operators.cpu.tailUses().stream())
+    shard
+        .state()
+        .forEachStoredLength((store, length) -> {
+          if (StoreNumbers.isOfOperator(store)) {
+            diskBytes.addTo(StoreNumbers.operatorOf(store), length);
+          }
+        });
+    return Stream.concat(
+            operators.all().stream()
+                .map(each ->
+                    new OperatorUse(
+                        each.number,
+                        each.rowCount,
+                        each.bytes,
+                        diskBytes.get(each.number),
+                        each.account.nanos(),
+                        each.account.recentNanosPerSecond(),
+                        lags.getOrDefault(each.node.operator().stage(), 0L))),
+            operators.cpu.tailUses().stream())
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package dev.dunlin.dataflow;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
@@ -8,6 +7,7 @@ import com.carrotsearch.hppc.procedures.ObjectProcedure;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.Floors;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -149,6 +149,14 @@ public record Memory(
     return heapBytes / 8;
   }
 
+  /**
+   * The recent changes that filtered subscribers can join at, and as much again for their own rows
+   * that they have not read.
+   */
+  public long sharedFeedBytesMax() {
+    return heapBytes / 24;
+  }
+
   /** What clients' sessions hold: statements, the rows of a COPY, and results. */
   public long clientBytesMax() {
     return heapBytes / 3;

@@ -1,12 +1,12 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.engine.api.Activity;
 import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.Workings;
@@ -162,7 +162,8 @@ final class StatisticsCollector {
         answers -> workings(share, Uses.ofCluster(answers), epochCatalog));
   }
 
-  private static Workings workings(double share, Map<Integer, OperatorUse> uses, EpochCatalog epochCatalog) {
+  private static Workings workings(
+      double share, Map<Integer, OperatorUse> uses, EpochCatalog epochCatalog) {
     Map<String, Integer> tails = new TreeMap<>();
     Map<String, List<Integer>> operators = new TreeMap<>();
     for (Relation relation : epochCatalog.catalog().relations()) {

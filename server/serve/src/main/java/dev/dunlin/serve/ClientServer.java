@@ -10,6 +10,9 @@ import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.rows.room.OpenFiles;
 import dev.dunlin.serve.direct.DirectLogin;
 import dev.dunlin.serve.direct.DirectSession;
+import dev.dunlin.serve.fanout.SharedFeeds;
+import dev.dunlin.serve.fanout.SharedLookups;
+import dev.dunlin.serve.fanout.Sharing;
 import dev.dunlin.serve.http.HttpServer;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
@@ -57,8 +60,12 @@ public final class ClientServer {
     clientMemory = new ClientMemory(memory.clientBytesMax(), scratch, memory.requests());
     int seatCount = OpenFiles.allow(memory.clientsMax());
     directSeats = new Seats(seatCount);
-    postgres = new PostgresServer(logins, clientMemory, new Seats(seatCount));
-    http = new HttpServer(monitor, logins, clientMemory, new Seats(seatCount), hosts);
+    Sharing sharing =
+        new Sharing(
+            new SharedFeeds(memory, monitor.subscriberCount(), System::nanoTime),
+            new SharedLookups(database));
+    postgres = new PostgresServer(logins, clientMemory, sharing, new Seats(seatCount));
+    http = new HttpServer(monitor, logins, clientMemory, sharing, new Seats(seatCount), hosts);
   }
 
   /** Blocks until the connection ends, and closes it. */

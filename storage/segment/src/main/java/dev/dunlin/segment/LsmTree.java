@@ -1,12 +1,12 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.cursors.LongObjectCursor;
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Offload;

@@ -10,7 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A condition that compares one value with constants, in a way that an index can answer. */
-sealed interface Comparison {
+public sealed interface Comparison {
   Expr value();
 
   /** The value is one of these cells or, if {@code negated}, none of them. */

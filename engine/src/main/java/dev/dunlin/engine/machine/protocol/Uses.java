@@ -41,7 +41,13 @@ public final class Uses {
       for (int row = 0; row < cells[0].length; row++) {
         OperatorUse use =
             new OperatorUse(
-                (int) cells[0][row], cells[1][row], cells[2][row], cells[3][row], cells[4][row], cells[5][row], cells[6][row]);
+                (int) cells[0][row],
+                cells[1][row],
+                cells[2][row],
+                cells[3][row],
+                cells[4][row],
+                cells[5][row],
+                cells[6][row]);
         uses.merge(use.operator(), use, OperatorUse::plus);
       }
     }

@@ -1,7 +1,7 @@
 package dev.dunlin.connect.sink;
 
-import dev.dunlin.core.ChangeOp;
 import dev.dunlin.connect.upstream.UpstreamDatabase;
+import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;

@@ -1,6 +1,5 @@
 package dev.dunlin.connect.sink;
 
-import dev.dunlin.plan.connect.Destination;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -10,6 +9,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.DroppedColumns;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.connect.Destination;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -69,7 +69,8 @@ public final class SinkFeed implements AutoCloseable {
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
     if (Destination.of(host.connector().options()) == Destination.POSTGRESQL) {
-      // A table has no place for an error. A row that fails is then deleted, and inserted once it is right.
+      // A table has no place for an error. A row that fails is then deleted, and inserted once it
+      // is right.
       subscription.hideFailedRows();
     }
     next = subscription.next();

@@ -27,18 +27,22 @@ class OperatorViewsTest {
   private static final String ENDLESS = "SELECT sum(power(k + 2.0, 400.5) * 0) FROM t";
 
   @Test
-  void aViewPaysForItsOwnFunctionsThroughAReplaceAndAFailover(@TempDir Path directory) throws Exception {
+  void aViewPaysForItsOwnFunctionsThroughAReplaceAndAFailover(@TempDir Path directory)
+      throws Exception {
     String slow = "md5(md5(md5(%s::text))) ~ '(ab|cd)+0f[a-c]'";
-    String counts = "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT k / 2 AS half, count(*) FROM t %s";
+    String counts =
+        "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT k / 2 AS half, count(*) FROM t %s";
     try (TestCluster cluster = TestCluster.start(directory, 3);
         Connection admin = cluster.connect(0);
         Statement sql = admin.createStatement()) {
       sql.execute("CREATE TABLE t (k INT PRIMARY KEY)");
       sql.execute(counts.formatted("cheap", "WHERE k % 50 = 0 GROUP BY 1"));
-      sql.execute("CREATE USER ann; GRANT SELECT ON t TO ann; GRANT CREATE ON SCHEMA public TO ann");
+      sql.execute(
+          "CREATE USER ann; GRANT SELECT ON t TO ann; GRANT CREATE ON SCHEMA public TO ann");
       String url = "jdbc:postgresql://127.0.0.1:%d/shop?user=ann".formatted(cluster.port(0));
       try (Connection ann = DriverManager.getConnection(url)) {
-        SqlCluster.run(ann, counts.formatted("filtering", "WHERE " + slow.formatted("k") + " GROUP BY 1"));
+        SqlCluster.run(
+            ann, counts.formatted("filtering", "WHERE " + slow.formatted("k") + " GROUP BY 1"));
       }
       assertThat(costliest(sql)).containsExactly("filtering ann");
       assertThat(viewMetrics(cluster))
@@ -47,11 +51,15 @@ class OperatorViewsTest {
 
       sql.execute("DROP MATERIALIZED VIEW filtering; CREATE MATERIALIZED VIEW plain AS TABLE t");
       sql.execute("CREATE MATERIALIZED VIEW tail AS SELECT k FROM t WHERE k < 0");
-      sql.execute("CREATE OR REPLACE MATERIALIZED VIEW tail AS SELECT k FROM t WHERE " + slow.formatted("k"));
+      sql.execute(
+          "CREATE OR REPLACE MATERIALIZED VIEW tail AS SELECT k FROM t WHERE "
+              + slow.formatted("k"));
       sql.execute("DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE tail WITHOUT SNAPSHOT");
       cluster.restart(2);
       assertThat(costliest(sql)).containsExactly("tail admin");
-      assertThat(column(sql, "SELECT name FROM dunlin.queries WHERE name = 'cheap' AND disk_bytes > 0"))
+      assertThat(
+              column(
+                  sql, "SELECT name FROM dunlin.queries WHERE name = 'cheap' AND disk_bytes > 0"))
           .hasSize(1);
     }
   }
@@ -60,7 +68,8 @@ class OperatorViewsTest {
   private static List<String> costliest(Statement sql) throws Exception {
     List<String> found = List.of();
     while (found.isEmpty()) {
-      sql.execute("INSERT INTO t SELECT (SELECT coalesce(max(k), 0) FROM t) + i FROM generate_series(1, 20000) i");
+      sql.execute(
+          "INSERT INTO t SELECT (SELECT coalesce(max(k), 0) FROM t) + i FROM generate_series(1, 20000) i");
       found =
           column(
               sql,

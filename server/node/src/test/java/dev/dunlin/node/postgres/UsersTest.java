@@ -344,6 +344,57 @@ class UsersTest {
     assertThat(rows(ann, "FETCH 1 FROM c").getFirst()).contains("|insert|");
   }
 
+  @Test
+  void aRuleWhoseHavingFailsEndsNoSubscriptionToAllAlerts() throws Exception {
+    String spread =
+        "CREATE OR REPLACE MATERIALIZED VIEW spread AS SELECT card FROM revised GROUP BY card HAVING max(amount) / %s > 500";
+    run(admin, "CREATE TABLE revised (id INT PRIMARY KEY, card INT, amount INT)");
+    run(admin, "INSERT INTO revised VALUES (1, 7, 2000)");
+    run(admin, spread.formatted("min(amount)"));
+    run(
+        admin,
+        "CREATE MATERIALIZED VIEW alerts AS SELECT 'large' AS rule, card FROM revised WHERE amount > 1000 UNION ALL SELECT 'spread', card FROM spread");
+    run(admin, "GRANT SELECT ON alerts TO ann, bob");
+    String subscribe = "CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE alerts";
+    run(ann, subscribe);
+    run(bob, subscribe + " WHERE rule = 'large'");
+    String before = rows(ann, "SELECT _version FROM alerts").getFirst();
+    run(admin, "INSERT INTO revised VALUES (2, 8, 0)");
+    run(admin, "INSERT INTO revised VALUES (3, 9, 3000)");
+    List<String> told = List.of("insert|large|7", "error|null|null", "insert|large|9");
+    assertThat(nextChanges(ann, 3)).containsExactlyElementsOf(told);
+    assertThat(nextChanges(bob, 3)).containsExactlyElementsOf(told);
+
+    run(ann, subscribe + " AFTER " + before);
+    assertThat(nextChanges(ann, 2)).containsExactlyElementsOf(told.subList(1, 3));
+    run(ann, subscribe + " WHERE rule = 'large'");
+    assertThat(nextChanges(ann)).containsExactlyInAnyOrderElementsOf(told);
+
+    run(admin, spread.formatted("nullif(min(amount), 0)"));
+    assertThat(nextChanges(ann)).containsExactly("clear|null|null");
+    assertThat(nextChanges(bob)).containsExactly("clear|null|null");
+  }
+
+  @Test
+  void aFilteredSubscriberOutlivesTheDeleteOfARowInError() throws Exception {
+    run(
+        admin,
+        "CREATE TABLE revised (id INT PRIMARY KEY, n INT); INSERT INTO revised VALUES (1, 0)");
+    run(admin, "CREATE MATERIALIZED VIEW ratios AS SELECT id, 6 / n AS q FROM revised");
+    run(admin, "CLOSE ALL; DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE ratios WHERE q = 3");
+    assertThat(nextChanges(admin)).containsExactly("error|1|null");
+    run(admin, "DELETE FROM revised");
+    assertThat(nextChanges(admin)).containsExactly("delete|1|null");
+  }
+
+  private static List<String> nextChanges(Connection user, int count) throws SQLException {
+    List<String> changes = new ArrayList<>();
+    while (changes.size() < count) {
+      changes.addAll(nextChanges(user));
+    }
+    return changes;
+  }
+
   private static void assertEndsWithNoRow(Connection user) {
     assertThatThrownBy(
             () -> {

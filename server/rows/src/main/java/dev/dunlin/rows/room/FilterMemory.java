@@ -5,15 +5,16 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.meter.RequestMemory;
 
 /**
- * What a node's filtered subscriptions keep of the rows that they have shown. They keep it for
- * good, so it has a limit of its own, and leaves the sessions' memory to statements.
+ * One kind of rows that a node's filtered subscriptions keep, such as those that they have shown.
+ * They keep them for long, so each kind has a limit of its own, and leaves the sessions' memory to
+ * statements.
  */
 public final class FilterMemory {
   private final long bytesMax;
   private final RequestMemory.Account heldByAll;
   private int holderCount;
 
-  FilterMemory(long bytesMax, RequestMemory requests) {
+  public FilterMemory(long bytesMax, RequestMemory requests) {
     this.bytesMax = bytesMax;
     heldByAll = requests.newAccount();
   }
@@ -23,20 +24,18 @@ public final class FilterMemory {
   }
 
   /** The last quarter is for those that hold less than their part of the rest. */
-  private synchronized void add(Share share, long bytes) {
+  private synchronized boolean add(Share share, long bytes) {
     long held = share.held + bytes;
     long total = heldByAll.heldBytes() + bytes;
     int count = holderCount + Long.signum(held) - Long.signum(share.held);
     long openToAll = bytesMax / 4 * 3;
     if (bytes > 0 && total > (held > openToAll / count ? openToAll : bytesMax)) {
-      throw new SqlException(
-              SqlState.OUT_OF_MEMORY,
-              "this node has no memory left for the rows of subscriptions with a WHERE")
-          .withDetail("Make it a materialized view, and subscribe to that.");
+      return false;
     }
     share.held = held;
     holderCount = count;
     heldByAll.add(bytes);
+    return true;
   }
 
   /** What one subscription holds. */
@@ -47,7 +46,17 @@ public final class FilterMemory {
 
     /** Throws an error for the client if there is no room. Fewer than no bytes are given back. */
     public void add(long bytes) {
-      FilterMemory.this.add(this, bytes);
+      if (!tryAdd(bytes)) {
+        throw new SqlException(
+                SqlState.OUT_OF_MEMORY,
+                "this node has no memory left for the rows of subscriptions with a WHERE")
+            .withDetail("Make it a materialized view, and subscribe to that.");
+      }
+    }
+
+    /** The same, but it says false if there is no room. */
+    public boolean tryAdd(long bytes) {
+      return FilterMemory.this.add(this, bytes);
     }
 
     public long heldBytes() {

@@ -88,7 +88,9 @@ final class Events implements Replies {
         position.map(Events::after).orElse(beginsAtProgress ? " WITHOUT SNAPSHOT" : "")
             + (showsCause ? " WITH (cause)" : "");
     try (Session session =
-        sessions.open(exchange, parameters, this, this::breakSilence).allowingSubscribe()) {
+        sessions
+            .open(exchange, parameters, this, this::breakSilence)
+            .allowingSubscribe(sessions.sharing())) {
       String sql = "SUBSCRIBE " + Catalogs.sqlName(relation, sessions.database()) + options;
       SqlException error =
           Attempt.errorOf(() -> new SimpleQuery(session, Command.parse(sql)).run()).orElseThrow();

@@ -9,6 +9,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.fanout.Sharing;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Seats;
@@ -37,6 +38,7 @@ public final class HttpServer {
 
   private final Logins logins;
   private final ClientMemory memory;
+  private final Sharing sharing;
   private final Seats seats;
   private final Origins origins;
   private final Monitor monitor;
@@ -44,11 +46,17 @@ public final class HttpServer {
 
   /** {@code hosts} are the names by which the node may be called. */
   public HttpServer(
-      Monitor monitor, Logins logins, ClientMemory memory, Seats seats, List<String> hosts) {
+      Monitor monitor,
+      Logins logins,
+      ClientMemory memory,
+      Sharing sharing,
+      Seats seats,
+      List<String> hosts) {
     this.monitor = monitor;
     console = new ConsoleEndpoint(monitor);
     this.logins = logins;
     this.memory = memory;
+    this.sharing = sharing;
     this.seats = seats;
     origins = new Origins(hosts);
   }
@@ -72,7 +80,7 @@ public final class HttpServer {
   }
 
   private void route(Exchange exchange, Principal principal, Database database) throws IOException {
-    Sessions sessions = new Sessions(database, memory, principal);
+    Sessions sessions = new Sessions(database, memory, sharing, principal);
     String path = exchange.path();
     Matcher rows = ROWS.matcher(path);
     Matcher subscribe = SUBSCRIBE.matcher(path);

@@ -5,6 +5,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.rows.wire.Replies;
+import dev.dunlin.serve.fanout.Sharing;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.session.Attempt;
 import dev.dunlin.serve.session.Session;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Opens the SQL session that serves one request. */
-record Sessions(Database database, ClientMemory memory, Principal principal) {
+record Sessions(Database database, ClientMemory memory, Sharing sharing, Principal principal) {
   private static final int LEAVING_CHECKS_MAX = 3;
   private static final String KEY = "idempotency-key";
 

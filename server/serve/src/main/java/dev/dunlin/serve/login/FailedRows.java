@@ -7,6 +7,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.operators.Faults;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Permissions;
 import java.util.List;
@@ -37,6 +39,17 @@ public final class FailedRows {
 
   public boolean areHidden() {
     return areHidden;
+  }
+
+  /**
+   * Whether a query may stand in for the snapshot. A row in error is part of that whatever its
+   * hidden cells are, and a query would find only some such rows.
+   */
+  public boolean allowLookupOf(Relation live, Catalog catalog) {
+    return !areHidden
+        || !(live instanceof Relation.View view)
+        || (catalog.find(view.id()).isPresent()
+            && !Faults.mayFail(view, id -> catalog.find(id).orElseThrow()));
   }
 
   public Subscription applyTo(Subscription opened, Database database, boolean hasSnapshot) {

@@ -4,7 +4,10 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.ClientConnection;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Bounds the clients of one protocol, so that a crowd of one kind does not shut out the other. The
@@ -18,20 +21,32 @@ public final class Seats {
   private final int reserved;
   private final AtomicInteger taken = new AtomicInteger();
 
+  /** Those of users who could be barred. One thread watches them all, while there are any. */
+  private final Set<Seat> watched = ConcurrentHashMap.newKeySet();
+
+  private boolean hasWatcher;
+
   /** A connection's place. Closing frees it. */
   public final class Seat implements AutoCloseable {
-    private final Thread watcher;
+    private final Principal principal;
+    private final ClientConnection connection;
 
     private Seat(Principal principal, ClientConnection connection) {
-      watcher = Thread.ofVirtual().name("seat").unstarted(() -> watch(principal, connection));
-      if (!principal.isBuiltIn()) {
-        watcher.start();
+      this.principal = principal;
+      this.connection = connection;
+    }
+
+    private boolean endIfBarred() {
+      boolean isBarred = principal.whyEnded().isPresent();
+      if (isBarred) {
+        connection.endInput();
       }
+      return isBarred;
     }
 
     @Override
     public void close() {
-      watcher.interrupt();
+      watched.remove(this);
       taken.decrementAndGet();
     }
   }
@@ -51,18 +66,31 @@ public final class Seats {
               "This node takes %d, and keeps %d of those for administrators. Close one, or use another node."
                   .formatted(count, reserved));
     }
-    return new Seat(principal, connection);
+    Seat seat = new Seat(principal, connection);
+    if (!principal.isBuiltIn()) {
+      watch(seat);
+    }
+    return seat;
+  }
+
+  private synchronized void watch(Seat seat) {
+    watched.add(seat);
+    if (!hasWatcher) {
+      hasWatcher = true;
+      Thread.ofVirtual().name("seats").start(this::endBarred);
+    }
   }
 
   /** An idle client sends nothing that would have its login checked. */
-  private static void watch(Principal principal, ClientConnection connection) {
-    try {
-      while (principal.whyEnded().isEmpty()) {
-        Thread.sleep(LOOK);
-      }
-      connection.endInput();
-    } catch (InterruptedException _) {
-      // The client has left.
+  private void endBarred() {
+    while (goesOnWatching()) {
+      LockSupport.parkNanos(LOOK.toNanos());
+      watched.removeIf(Seat::endIfBarred);
     }
+  }
+
+  private synchronized boolean goesOnWatching() {
+    hasWatcher = !watched.isEmpty();
+    return hasWatcher;
   }
 }

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -63,6 +64,11 @@ public final class Monitor {
   /** What clients should be given, so that they are counted. */
   public Database database() {
     return database;
+  }
+
+  /** How many subscribers this node has. Each subscription to its database counts as one. */
+  public LongAdder subscriberCount() {
+    return traffic.subscriptions;
   }
 
   /** {@code labels} are names and values in turn. */

@@ -1,10 +1,10 @@
 package dev.dunlin.serve.monitor;
 
-import dev.dunlin.plan.Relation;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -39,8 +39,18 @@ final class ViewMetrics {
               view,
               (double) cost.cpuMillis() / 1000);
           add(registry, "dunlin.view.memory.bytes", "The memory of a view", view, cost.bytes());
-          add(registry, "dunlin.view.disk.bytes", "The files of a view, on one replica", view, cost.diskBytes());
-          add(registry, "dunlin.view.recent.cores", "The cores that a view has lately kept busy", view, cost.recentCores());
+          add(
+              registry,
+              "dunlin.view.disk.bytes",
+              "The files of a view, on one replica",
+              view,
+              cost.diskBytes());
+          add(
+              registry,
+              "dunlin.view.recent.cores",
+              "The cores that a view has lately kept busy",
+              view,
+              cost.recentCores());
           add(
               registry,
               "dunlin.view.lag.versions",

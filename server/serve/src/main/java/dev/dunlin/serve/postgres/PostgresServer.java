@@ -9,6 +9,7 @@ import dev.dunlin.rows.wire.FatalException;
 import dev.dunlin.rows.wire.Frontend;
 import dev.dunlin.rows.wire.Message;
 import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.fanout.Sharing;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Seats;
@@ -36,13 +37,15 @@ public final class PostgresServer {
 
   private final Logins logins;
   private final ClientMemory memory;
+  private final Sharing sharing;
   private final Seats seats;
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
 
-  public PostgresServer(Logins logins, ClientMemory memory, Seats seats) {
+  public PostgresServer(Logins logins, ClientMemory memory, Sharing sharing, Seats seats) {
     this.logins = logins;
     this.memory = memory;
+    this.sharing = sharing;
     this.seats = seats;
   }
 
@@ -125,7 +128,9 @@ public final class PostgresServer {
     long key = random.nextLong() & Long.MAX_VALUE;
     backend.authenticationOk();
     int processId = (int) (key >>> Integer.SIZE);
-    try (Session session = new Session(database, principal, memory, frontend, backend, processId)) {
+    try (Session session =
+        new Session(database, principal, memory, frontend, backend, processId)
+            .allowingSubscribe(sharing)) {
       session.configure(parameters);
       sessionsByKey.put(key, session);
       backend.backendKeyData(key);

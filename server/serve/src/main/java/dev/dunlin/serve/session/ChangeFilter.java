@@ -15,6 +15,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.rows.room.FilterMemory;
 import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,8 @@ final class ChangeFilter implements AutoCloseable {
     List<ChangeCause> causes = new ArrayList<>();
     for (int row = 0; row < rows.size(); row++) {
       ChangeOp op = changes.ops().get(row);
-      boolean isFailed = op == ChangeOp.ERROR || op == ChangeOp.CLEAR;
+      // A row that goes with its error is a delete, if it has a key.
+      boolean isFailed = Marks.isError(rows.worstMark(row));
       byte mark = outcomes.mark(row);
       if (Marks.isError(mark) && !isFailed) {
         throw Marks.exception(mark)
@@ -92,6 +94,10 @@ final class ChangeFilter implements AutoCloseable {
         causes,
         Batch.concat(given),
         changes.complete());
+  }
+
+  Collection<List<@Nullable Object>> shownKeys() {
+    return shown.keySet();
   }
 
   @Override

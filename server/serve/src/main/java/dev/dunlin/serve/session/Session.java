@@ -11,6 +11,7 @@ import dev.dunlin.rows.wire.Backend;
 import dev.dunlin.rows.wire.FatalException;
 import dev.dunlin.rows.wire.Frontend;
 import dev.dunlin.rows.wire.Replies;
+import dev.dunlin.serve.fanout.Sharing;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.system.Login;
 import dev.dunlin.sql.Statement;
@@ -43,7 +44,7 @@ public final class Session implements AutoCloseable {
   private final Transaction transaction;
   private final Registry<Prepared> statements;
   private final Registry<Portal> portals;
-  private boolean maySubscribe;
+  private Optional<Sharing> sharing = Optional.empty();
 
   /** Whether the running statement ends its request. In a pipeline, only the next message tells. */
   private Optional<Boolean> isLast = Optional.of(true);
@@ -70,7 +71,6 @@ public final class Session implements AutoCloseable {
         Optional.of(new Postgres(frontend, backend)),
         frontend::checkConnected,
         processId);
-    maySubscribe = true;
   }
 
   /** For one request over HTTP. {@code whileWaiting} is run several times a second in a wait. */
@@ -116,8 +116,8 @@ public final class Session implements AutoCloseable {
   }
 
   /** For replies that are sent as they come, and so can go on for ever. */
-  public Session allowingSubscribe() {
-    maySubscribe = true;
+  public Session allowingSubscribe(Sharing shared) {
+    sharing = Optional.of(shared);
     return this;
   }
 
@@ -358,10 +358,10 @@ public final class Session implements AutoCloseable {
     return postgres().frontend();
   }
 
-  void checkMaySubscribe() {
-    if (!maySubscribe) {
-      throw SqlException.notSupported("SUBSCRIBE in /v1/sql").withDetail("Use /v1/subscribe/NAME.");
-    }
+  /** Throws if the session may not subscribe. */
+  Sharing sharing() {
+    return sharing.orElseThrow(() ->
+        SqlException.notSupported("SUBSCRIBE in /v1/sql").withDetail("Use /v1/subscribe/NAME."));
   }
 
   private Postgres postgres() {

@@ -2,25 +2,25 @@ package dev.dunlin.serve.session;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.core.ChangeCause;
-import dev.dunlin.core.ChangeOp;
 import dev.dunlin.core.Changes;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.ClientSubscription;
-import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.DroppedColumns;
-import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.serve.fanout.Selection;
+import dev.dunlin.serve.fanout.SharedFeeds;
+import dev.dunlin.serve.fanout.SharedLookups;
+import dev.dunlin.serve.fanout.SharingSubscription;
 import dev.dunlin.serve.login.FailedRows;
 import dev.dunlin.serve.login.SoundVersions;
 import dev.dunlin.sql.Statement;
@@ -35,7 +35,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription as rows: the changes of each version, and then a progress row. */
@@ -74,7 +73,7 @@ final class SubscriptionRows implements Rows {
   private Optional<OptionalLong> beforeFetch = Optional.empty();
 
   SubscriptionRows(Session session, Statement.Subscribe statement) throws IOException {
-    session.checkMaySubscribe();
+    SharedFeeds feeds = session.sharing().feeds();
     this.session = session;
     relation = statement.relation();
     noRows = Batch.empty(DroppedColumns.hiddenIn(relation).types());
@@ -91,22 +90,27 @@ final class SubscriptionRows implements Rows {
                     statement.where(),
                     session.memory().filters()));
     boolean looksUp =
-        statement.snapshot() && !statement.where().equals(Ops.TRUE) && !failedRows.areHidden();
+        statement.snapshot()
+            && !statement.where().equals(Ops.TRUE)
+            && failedRows.allowLookupOf(relation, session.database().catalog());
     boolean snapshot = statement.snapshot() && !looksUp;
+    SubscriptionSource source =
+        new SubscriptionSource(
+            session.database(),
+            statement,
+            failedRows,
+            filter,
+            snapshot,
+            session.versions().floor());
+    SharedFeeds.Kind kind = SharedFeeds.Kind.of(relation, failedRows.areHidden());
+    Optional<SharingSubscription> sharing =
+        Selection.of(relation, statement.where())
+            .map(selection -> new SharingSubscription(feeds, kind, selection, resumeAfter, source));
     subscription =
         new ClientSubscription(
             relation,
             statement.names(),
-            failedRows.applyTo(
-                session
-                    .database()
-                    .subscribe(
-                        relation,
-                        statement.after(),
-                        snapshot && statement.after().isEmpty(),
-                        session.versions().floor()),
-                session.database(),
-                snapshot),
+            sharing.isPresent() ? sharing.get() : source.open(),
             statement.after(),
             false,
             Optional.empty(),
@@ -118,6 +122,7 @@ final class SubscriptionRows implements Rows {
         Changes start = awaitNext();
         if (looksUp) {
           lookUpSnapshot(statement, start);
+          sharing.ifPresent(shared -> shared.skipThrough(lookedUpAt));
         } else {
           accept(start);
         }
@@ -130,7 +135,11 @@ final class SubscriptionRows implements Rows {
 
   /** Reads the few rows that meet a condition as a query does, which can use keys and indexes. */
   private void lookUpSnapshot(Statement.Subscribe statement, Changes start) throws IOException {
-    Relation live = session.database().catalog().findByOrigin(relation.origin()).orElse(relation);
+    Catalog catalog = session.database().catalog();
+    Relation live = catalog.findByOrigin(relation.origin()).orElse(relation);
+    if (!failedRows.allowLookupOf(live, catalog)) {
+      throw new SqlException(SqlState.OUTDATED_PLAN, "the view has just been replaced");
+    }
     Relation shown = DroppedColumns.hiddenIn(relation);
     Expr where =
         live.fields().equals(relation.fields()) ? statement.snapshotWhere() : statement.where();
@@ -139,26 +148,14 @@ final class SubscriptionRows implements Rows {
         new Rel.Project(
             live.scan(),
             DroppedColumns.livePlaces(relation.fields()).stream().map(all::get).toList());
-    Query query =
-        new Query(
-            new Rel.Filter(columns, Ops.trueOrError(where)),
-            shown.fields(),
-            List.of(),
-            0,
-            Long.MAX_VALUE);
-    Database.Answer answer =
+    SharedLookups.Source source =
+        new SharedLookups.Source(columns, shown.fields(), live.queryVersion());
+    Changes found =
         session
             .waiter()
-            .await(session.database().read(query.keepingErrors(), start.version(), false));
-    List<ChangeOp> ops =
-        IntStream.range(0, answer.rows().size())
-            .mapToObj(row ->
-                Marks.isError(answer.rows().worstMark(row)) ? ChangeOp.ERROR : ChangeOp.INSERT)
-            .toList();
-    accept(
-        new Changes(
-            answer.version(), live.queryVersion(), ops, ChangeCause.SNAPSHOT, answer.rows(), true));
-    lookedUpAt = answer.version();
+            .awaitIdly(session.sharing().lookups().read(source, where, start.version()));
+    accept(found);
+    lookedUpAt = found.version();
   }
 
   @Override
@@ -204,7 +201,7 @@ final class SubscriptionRows implements Rows {
   /** An end comes after a progress row for all that was before it. */
   private Changes awaitNext() throws IOException {
     try {
-      return session.waiter().await(coming());
+      return session.waiter().awaitIdly(coming());
     } catch (SqlException error) {
       if (unreported == null || !coming().isCompletedExceptionally()) {
         throw error;
@@ -227,7 +224,7 @@ final class SubscriptionRows implements Rows {
     if (coming != null && !coming.isCompletedExceptionally()) {
       coming = null;
     }
-    if (all.version() <= lookedUpAt) {
+    if (all.version() <= lookedUpAt || (!all.complete() && all.rows().isEmpty())) {
       return;
     }
     Changes changes = filter.map(where -> where.apply(all)).orElse(all);

@@ -16,10 +16,17 @@ import java.util.concurrent.TimeoutException;
 final class Waiter {
   private static final long CHECK_MILLIS = 100;
 
+  /** Over the gap between a subscriber's progress rows, whose sending also finds a client gone. */
+  private static final long IDLE_CHECK_MILLIS = 2_000;
+
   /** Throws if the client has gone. */
   private Attempt checkConnected;
 
   private volatile boolean canceled;
+
+  /** What ends the newest idle wait. */
+  private volatile CompletableFuture<?> alarm = new CompletableFuture<>();
+
   private long startNanos;
   private long timeoutMillis;
 
@@ -40,16 +47,22 @@ final class Waiter {
   /** Any thread may call. */
   void cancel() {
     canceled = true;
+    alarm.complete(null);
   }
 
   void checkCanceled() {
     if (canceled) {
       throw new SqlException(SqlState.CANCELED, "canceling statement due to user request");
     }
-    if (timeoutMillis > 0
-        && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= timeoutMillis) {
+    if (millisLeft() <= 0) {
       throw new SqlException(SqlState.CANCELED, "canceling statement due to statement timeout");
     }
+  }
+
+  private long millisLeft() {
+    return timeoutMillis > 0
+        ? timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+        : Long.MAX_VALUE;
   }
 
   /** Throws an error for the client if it has gone. */
@@ -73,19 +86,41 @@ final class Waiter {
   }
 
   <T> T await(CompletableFuture<T> future, Attempt meanwhile) throws IOException {
-    while (true) {
-      try {
-        return future.get(CHECK_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException _) {
+    while (!endsWithin(future, CHECK_MILLIS)) {
+      checkCanceled();
+      checkConnected.run();
+      meanwhile.run();
+    }
+    return outcome(future);
+  }
+
+  /**
+   * The same for a wait in which thousands of sessions may be at once. It seldom wakes to check.
+   */
+  <T> T awaitIdly(CompletableFuture<T> future) throws IOException {
+    if (!future.isDone()) {
+      CompletableFuture<?> own = new CompletableFuture<>();
+      alarm = own;
+      var _ = future.whenComplete((_, _) -> own.complete(null));
+      do {
         checkCanceled();
         checkConnected.run();
-        meanwhile.run();
-      } catch (ExecutionException _) {
-        return outcome(future);
-      } catch (InterruptedException interrupt) {
-        Thread.currentThread().interrupt();
-        throw new IOException(interrupt);
-      }
+      } while (!endsWithin(own, Math.min(IDLE_CHECK_MILLIS, millisLeft())) || !future.isDone());
+    }
+    return outcome(future);
+  }
+
+  private static boolean endsWithin(CompletableFuture<?> future, long millis) throws IOException {
+    try {
+      future.get(millis, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException _) {
+      return true;
+    } catch (InterruptedException interrupt) {
+      Thread.currentThread().interrupt();
+      throw new IOException(interrupt);
     }
   }
 

@@ -143,7 +143,7 @@ public record SystemTables(
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
                 + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT,"
- + " seconds_left:BIGINT, owner, recent_cores:DOUBLE, disk_bytes:BIGINT");
+                + " seconds_left:BIGINT, owner, recent_cores:DOUBLE, disk_bytes:BIGINT");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));

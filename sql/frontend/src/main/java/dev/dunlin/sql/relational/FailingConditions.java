@@ -39,8 +39,8 @@ public final class FailingConditions {
 
   /**
    * Whether a row that a view would leave out can put another in doubt, such as its group, or its
-   * partner in a join. A condition above the last step that combines rows, such as a HAVING, puts only
-   * its own row in doubt.
+   * partner in a join. A condition above the last step that combines rows, such as a HAVING, puts
+   * only its own row in doubt.
    */
   public static boolean maySpreadIn(Relation.View view, Catalog catalog) {
     if (catalog.find(view.id()).isEmpty()
@@ -59,7 +59,8 @@ public final class FailingConditions {
               && combinesDoubts(view.query(), catalog, seen);
       case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Timed _, Rel.Union _ ->
           Rels.inputs(plan).stream().anyMatch(input -> combinesDoubts(input, catalog, seen));
-      case Rel.Join _, Rel.AsOf _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ -> areIn(plan, catalog);
+      case Rel.Join _, Rel.AsOf _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ ->
+          areIn(plan, catalog);
     };
   }
 

@@ -1,0 +1,63 @@
+# Filtered subscribers share one feed
+
+## The problem
+
+Each of 60,000 merchants wants `SUBSCRIBE dashboard WHERE merchant_id = n`. Every subscriber paired all of the view's changes for itself, tested each row, and threw nearly all away. So a node's work was subscribers times changes.
+In format 8, 4,000 such subscribers made a fraud rule's results 8 to 32 s late at 30,000 payments a second.
+
+Three smaller costs grew with the subscribers too. A waiting session woke ten times a second to look for a cancel, each user's connection had a thread that woke twice a second to check her login, and each snapshot was a scan of the view.
+
+## Options
+
+| option | why not, or why |
+|---|---|
+| An index inside the engine's `Feed`. Argued, not built | A feed has each epoch's raw rows. Large writes are netted, replaces crossed and doubtful versions held back *above* it, for each subscriber, so every storm would still cost the product. It would also run on the event loop |
+| Send the conditions to the shards. Argued, not built | It would spare the nodes' links too. But each subscribe would be a logged change, and 10,000 that reconnect would be 10,000 of those |
+| The plan's `PredicateIndex`. Argued, not built | It answers ranges too, but is immutable, and subscribers come and go all the time |
+| One shared log, with a cursor for each subscriber. Argued, not built | No row is copied. But one version that is larger than the log would throw out every subscriber at once |
+| **One whole subscription for the node, and a copy of its own rows for each subscriber. Chosen** | All that a subscription does is done once, by unchanged code. The rest is one node's business, so no protocol changes |
+
+## How it works
+
+A `SharedFeed` reads one ordinary subscription. A subscriber's `Selection` is the values that its `=` and `IN` allow some columns. The feed hashes those columns of each row, and copies the row to the `Tap`s with that hash.
+The subscriber still tests its whole condition, so a collision or any other row too many does no harm. Two kinds of row need more:
+
+- A row in error may lack the value. It goes to all.
+- A replace lacks its old values, so it can take a row out of a selection on columns outside the key. Such a tap also gets every replace of the keys that it has been given. The feed cannot know which of those the subscriber still shows, so when they have doubled, the subscriber joins again with its true ones.
+
+**A tap gives only whole versions.** So the feed can let go of it at any moment, and the subscriber goes on with `AFTER` its last version. That one rule serves for a reader that is too slow, for two feeds that merge, and for the doubled keys. The feed never waits for anybody.
+
+A feed keeps up to a minute of changes, each part with an index. A crowd that resumes therefore costs a binary search for each subscriber and version. One that is further behind starts a second feed, which the rest of its crowd joins, and which retires once it has caught up.
+Only the engine can judge a version that the node has not passed, or one in doubt, so such a resume begins alone.
+
+A feed's error goes only to subscribers whose version it had reached. And a difference across several replaces at once is not given to one that has a version between them.
+
+An idle tap is touched once in 1.5 s, for its progress row. Those are spread over time, since each is due after its own last row. A cancel now wakes its session, and one thread checks all logins.
+
+## The wrong guess: snapshots
+
+We first left snapshots alone, as they are already read as queries. But the merchant is only a part of the dashboard's key, so each was a scan. Of 9,000 subscribers that connected together, many got `53200`, and 17 ended with an exact copy.
+The same run's client did not retry dropped logins, so not all of that is the scans'.
+
+`SharedLookups` now lets the snapshots that differ only in their values wait for the read under way, and share the next as one `IN`. If that is too large it is halved, so a greedy one fails alone. All 9,000 then had exact copies.
+
+A user who may not read the view's tables used to get her snapshot from all of the view's rows. She now shares the lookups too, unless a row of the view could fail: she is owed every such row, blanked, whatever her condition.
+
+## Measured
+
+`bench/neighbours/dashboards.py`, once, with three nodes of one core and its clients on four cores of a very busy machine, at 20,000 payments a second. No write was refused, and all copies were exact.
+
+| | rule's p50, ms | p99 | nodes' cores |
+|---|---|---|---|
+| no dashboards | 30 | 76 | 1.66 |
+| 9,000 connect, in 15 s, with cold code | 4,347 | 9,863 | 3.22 |
+| 9,000 dashboards | 31 | 116 | 1.55 |
+| all reconnect, in 10 s | 523 | 1,809 | 2.63 |
+
+## What is left
+
+- A condition with no `=` or `IN` on a plain column, such as a range or an `OR`, still costs a test of every change.
+- A subscriber with no `WHERE` has its own subscription. It is given all that it costs, but an idle one is still touched for each version.
+- Each node still receives all of the view's changes.
+- A protocol takes a sixth of the open-file limit, and one connection for each MiB of heap. So 8,000 subscribers on a node need 48,000 files and 8 GiB.
+- The simulator does not run this code, which has threads. `SharedFeedsTest` checks each copy at each version against a scripted table, with heaps so small that taps overflow. `FilteredSubscribersTest` has the migrations, replaces, retention and failover.
