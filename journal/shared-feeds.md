@@ -43,19 +43,39 @@ The same run's client did not retry dropped logins, so not all of that is the sc
 
 A user who may not read the view's tables used to get her snapshot from all of the view's rows. She now shares the lookups too, unless a row of the view could fail: she is owed every such row, blanked, whatever her condition.
 
+## The second wrong guess: starts
+
+Each subscriber still began with a subscription of its own, which it held during its lookup. We took that for a small, constant cost. It passed with 9,000 on three nodes, and failed with 16,265 on five: see below.
+A profile of a smaller crowd showed the event loop asking, for each waiting subscriber at each tick, whether there was room for its question. And by reading the code we found worse. After a lookup that took over 128 versions, each subscriber's own subscription was too far behind for the next to join, so each became a feed.
+
+Now a shared lookup opens one subscription for all its sharers, and a subscriber that is far behind its snapshot resumes from there. **We did not confirm that these were the causes on five nodes, nor run that size again.**
+
 ## Measured
 
-`bench/neighbours/dashboards.py`, once, with three nodes of one core and its clients on four cores of a very busy machine, at 20,000 payments a second. No write was refused, and all copies were exact.
+All runs are of `bench/neighbours/dashboards.py`. No write was refused in any.
 
-| | rule's p50, ms | p99 | nodes' cores |
-|---|---|---|---|
-| no dashboards | 30 | 76 | 1.66 |
-| 9,000 connect, in 15 s, with cold code | 4,347 | 9,863 | 3.22 |
-| 9,000 dashboards | 31 | 116 | 1.55 |
-| all reconnect, in 10 s | 523 | 1,809 | 2.63 |
+Five nodes of four cores, alone on 32 cores, at 100,000 payments a second. These are three runs of each, in turn, *before* the starts were shared. An open-file limit of 20,000 allowed no more subscribers.
+
+| | rule's p99 alone, ms | beside the dashboards | nodes' cores alone | beside them | exact copies |
+|---|---|---|---|---|---|
+| format 8, 4,000 dashboards | 53, 49, 44 | 111, 79, 91 | 3.4 to 3.8 | 9.9 to 10.3 | not reached in the time allowed |
+| shared feeds, 16,265 | 43, 39, 49 | 43, 32, 31 | 2.5 to 2.6 | 2.7 to 3.1 | **6,751, 7,153, 5,067** |
+
+The second row proves nothing about latency. The others had no first version within the script's 20 s, or ended with `72000` at their resume, so we do not know how many were subscribed.
+
+Three nodes and their clients on four cores of a very busy machine, with 9,000 dashboards. Each row is one run, and all 9,000 copies were exact.
+
+| | payments a second | rule's p99 alone, ms | beside them | while all connect | while all reconnect | nodes' cores alone | beside them |
+|---|---|---|---|---|---|---|---|
+| own starts, as administrator | 20,000 | 76 | 116 | 9,863 | 1,809 | 1.66 | 1.55 |
+| shared starts, as a user with only the view | 10,000 | 102 | 72 | 4,160 | 2,538 | 2.11 | 2.17 |
+
+The cores include compiling, which was still falling. So the dashboards' steady cost is within the noise here. **A crowd that connects still delays the rule by seconds** on cores so full: logins and statements are not paced, and queue with the rule's own session.
+The goal of 40,000 subscribers on five nodes is not measured.
 
 ## What is left
 
+- A start with `WITHOUT SNAPSHOT`, or with a condition that has more than `=` and `IN`, is not shared. A node begins at most about 1,280 of those a second.
 - A condition with no `=` or `IN` on a plain column, such as a range or an `OR`, still costs a test of every change.
 - A subscriber with no `WHERE` has its own subscription. It is given all that it costs, but an idle one is still touched for each version.
 - Each node still receives all of the view's changes.

@@ -20,6 +20,15 @@ A call with no user was for a view that has been dropped, and is charged to nobo
 
 The same step keeps a rate that decays over 10 s. It is kept on the shard, since a query of `dunlin.queries` has no earlier sample to subtract. Disk is the length of the operator's runs in the shard's files.
 
+## Measured
+
+That view ran beside 51 cheap ones on four nodes, which shared four busy cores, for 10 s at 10,000 payments a second. Each row is one run. We did not measure what the accounts themselves cost.
+
+| | its place by `cpu_millis` | its `cpu_millis` |
+|---|---|---|
+| format 8 | 52 of 52 | 105 |
+| now | 1 | 4,443 |
+
 ## What is left
 
 - Index probes, copies and plain arithmetic are still divided equally among an operator's views.

@@ -14,10 +14,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,8 +32,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class FilteredSubscribersTest {
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private static final String TOTALS = "SELECT shop, count(*) AS n FROM pay %s GROUP BY shop";
 
   private final List<Follower> followers = new ArrayList<>();
   private Connection db;
@@ -47,7 +50,7 @@ class FilteredSubscribersTest {
     run(db, "CREATE TABLE pay (id INT PRIMARY KEY, old INT, shop INT, at TIMESTAMPTZ NOT NULL)");
     // The columns of a condition then have other places among the stored ones.
     run(db, "ALTER TABLE pay DROP old");
-    run(db, "CREATE MATERIALIZED VIEW totals AS " + TOTALS.formatted(""));
+    run(db, "CREATE MATERIALIZED VIEW totals AS SELECT shop, count(*) AS n FROM pay GROUP BY shop");
     run(db, "GRANT SELECT ON totals TO merchant");
     run(
         db,
@@ -126,6 +129,26 @@ class FilteredSubscribersTest {
             followers.stream()
                 .map(each -> each.relation.equals("pay") ? ofTable : ofView)
                 .toList());
+  }
+
+  @Test
+  void eachOfACrowdGetsItsOwnSnapshotThoughTheyShareReads() throws Exception {
+    List<Callable<Follower>> crowd = new ArrayList<>();
+    for (int n = 0; n < 40; n++) {
+      String where =
+          List.of(
+                  "shop = %d",
+                  "%d = id", "id IN (%d, 5000000000) AND shop = 3", "id = %d AND at < '2999-01-01'")
+              .get(n % 4)
+              .formatted(n % 4 == 0 ? n / 4 : n + 1);
+      crowd.add(() -> new Follower(1, "admin", "pay", where, ""));
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Follower> opened : threads.invokeAll(crowd)) {
+        followers.add(opened.get());
+      }
+    }
+    assertThat(followers).allMatch(follower -> follower.outcome(0).equals("exact"));
   }
 
   private Follower follow(int node, String user, String relation, String where, String after)

@@ -103,7 +103,9 @@ final class SharedFeed {
     }
     IntHashSet watched = new IntHashSet(0);
     if (index.needsWatch(selection)) {
-      shown.forEach(key -> watched.add(Selection.hashOf(key)));
+      for (List<@Nullable Object> key : shown) {
+        watched.add(Selection.hashOf(key));
+      }
     }
     Tap tap = new Tap(this, selection, after, watched, feeds.waitingMemory.open());
     taps.add(tap);

@@ -31,7 +31,7 @@ public final class SharedFeeds {
   /**
    * A subscriber waits for a feed that is this many versions behind it, but not for one further.
    */
-  private static final long BEHIND_VERSIONS_MAX = 128;
+  static final long BEHIND_VERSIONS_MAX = 128;
 
   /** Idle subscribers hear of progress when their feed does, so this spreads them over time. */
   private static final long SOURCE_PROGRESS_MILLIS = 50;

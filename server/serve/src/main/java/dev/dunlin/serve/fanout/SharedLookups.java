@@ -10,17 +10,19 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
+import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,7 +42,7 @@ public final class SharedLookups {
   private record Line(Source source, List<Integer> columns) {}
 
   private record Lookup(
-      Expr where, Selection selection, long versionMin, CompletableFuture<Changes> result) {}
+      Relation relation, Expr where, Selection selection, CompletableFuture<Changes> result) {}
 
   private final Database database;
 
@@ -51,16 +53,18 @@ public final class SharedLookups {
     this.database = database;
   }
 
+  public static boolean canShare(Expr where) {
+    return Selection.ofWhole(where).isPresent();
+  }
+
   /**
    * Gives a fresh version of all rows for which the condition is true or fails, and perhaps more.
+   * The relation's changes after it are kept, so the caller needs no subscription of its own yet.
    */
-  public CompletableFuture<Changes> read(Source source, Expr where, long versionMin) {
-    Optional<Selection> selection = Selection.ofWhole(where);
-    if (selection.isEmpty()) {
-      return readAlone(source, where, versionMin);
-    }
-    Line line = new Line(source, selection.get().columns());
-    Lookup lookup = new Lookup(where, selection.get(), versionMin, new CompletableFuture<>());
+  public CompletableFuture<Changes> readShared(Relation relation, Source source, Expr where) {
+    Selection selection = Selection.ofWhole(where).orElseThrow();
+    Line line = new Line(source, selection.columns());
+    Lookup lookup = new Lookup(relation, where, selection, new CompletableFuture<>());
     synchronized (this) {
       if (!waiting.containsKey(line)) {
         Thread.ofVirtual().name("shared lookups").start(() -> serve(line));
@@ -88,8 +92,10 @@ public final class SharedLookups {
   }
 
   private void answer(Line line, List<Lookup> lookups) {
-    try {
-      long versionMin = lookups.stream().mapToLong(Lookup::versionMin).max().orElseThrow();
+    Relation relation = lookups.getFirst().relation();
+    try (Subscription keeper = database.subscribe(relation, OptionalLong.empty(), false, 0)) {
+      // Its first version has every saved write, and the shards keep the changes from there on.
+      long versionMin = keeper.next().join().version();
       Expr any = lookups.size() == 1 ? lookups.getFirst().where() : anyOf(lookups);
       IndexedChanges all = new IndexedChanges(readAlone(line.source(), any, versionMin).join());
       for (Lookup lookup : lookups) {
@@ -133,7 +139,8 @@ public final class SharedLookups {
             .toList());
   }
 
-  private CompletableFuture<Changes> readAlone(Source source, Expr where, long versionMin) {
+  /** Gives a version, from this one on, of the rows for which the condition is true or fails. */
+  public CompletableFuture<Changes> readAlone(Source source, Expr where, long versionMin) {
     Rel selected = new Rel.Filter(source.rows(), Ops.trueOrError(where));
     Query query = new Query(selected, source.fields(), List.of(), 0, Long.MAX_VALUE);
     return database

@@ -52,7 +52,7 @@ public final class SharingSubscription implements Subscription {
   private final Selection selection;
   private final Host host;
 
-  // Exactly one of these two is set.
+  // One of these two is set, once it has begun.
   private @Nullable Subscription own;
   private @Nullable Tap tap;
 
@@ -62,26 +62,37 @@ public final class SharingSubscription implements Subscription {
   private volatile OptionalLong ownVersion = OptionalLong.empty();
 
   private long skippedThrough;
+
+  /** Progress to the version of a shared lookup, which it has yet to give. */
+  private @Nullable Changes first;
+
   private long progressGapMillis;
 
   /** When its tap overflowed, or it last tried to join a feed after that. */
   private OptionalLong triedAtNanos = OptionalLong.empty();
 
+  /** Call one of the two methods that begin it. */
   public SharingSubscription(
-      SharedFeeds feeds,
-      SharedFeeds.Kind kind,
-      Selection selection,
-      OptionalLong after,
-      Host host) {
+      SharedFeeds feeds, SharedFeeds.Kind kind, Selection selection, Host host) {
     this.feeds = feeds;
     this.kind = kind;
     this.selection = selection;
     this.host = host;
+  }
+
+  /** Begins as the client has asked. */
+  public void begin(OptionalLong after) {
     if (after.isPresent() && host.hasPassed(after.getAsLong())) {
       tap = tapAfter(after.getAsLong());
     } else {
       own = host.open();
     }
+  }
+
+  /** Begins with progress to the version that {@link SharedLookups#readShared} has given. */
+  public void beginAt(Changes snapshot) {
+    tap = tapAfter(snapshot.version());
+    first = Changes.progress(snapshot.version(), snapshot.queryVersion(), kind.noRows());
   }
 
   /** The client has got a later version than the first in another way. */
@@ -91,6 +102,11 @@ public final class SharingSubscription implements Subscription {
 
   @Override
   public CompletableFuture<Changes> next() {
+    Changes owed = first;
+    if (owed != null) {
+      first = null;
+      return CompletableFuture.completedFuture(owed);
+    }
     if (tap == null) {
       ownVersion.ifPresent(this::share);
     } else {
@@ -134,8 +150,8 @@ public final class SharingSubscription implements Subscription {
   public void close() {
     if (tap != null) {
       tap.feed.leave(tap);
-    } else {
-      requireNonNull(own).close();
+    } else if (own != null) {
+      own.close();
     }
   }
 
@@ -143,7 +159,14 @@ public final class SharingSubscription implements Subscription {
     Subscription alone = requireNonNull(own);
     long after = Math.max(version, skippedThrough);
     if (triedAtNanos.isEmpty()) {
-      tap = feeds.joinOrStart(kind, after, feed -> join(feed, after), () -> feed(alone, version));
+      // After a slow lookup, a feed from its own version would be too far behind for others to
+      // join.
+      boolean isNear = after - version < SharedFeeds.BEHIND_VERSIONS_MAX / 2;
+      tap =
+          isNear
+              ? feeds.joinOrStart(
+                  kind, after, feed -> join(feed, after), () -> feed(alone, version))
+              : tapAfter(after);
     } else if (feeds.nanoTime() - triedAtNanos.getAsLong() >= JOIN_GAP_NANOS) {
       // It starts no feed: that would run ahead of a reader that is catching up, and overflow
       // again.

@@ -105,7 +105,11 @@ final class SubscriptionRows implements Rows {
     SharedFeeds.Kind kind = SharedFeeds.Kind.of(relation, failedRows.areHidden());
     Optional<SharingSubscription> sharing =
         Selection.of(relation, statement.where())
-            .map(selection -> new SharingSubscription(feeds, kind, selection, resumeAfter, source));
+            .map(selection -> new SharingSubscription(feeds, kind, selection, source));
+    boolean sharesLookup = looksUp && sharing.isPresent() && mayShareLookup(statement, source);
+    if (!sharesLookup) {
+      sharing.ifPresent(shared -> shared.begin(resumeAfter));
+    }
     subscription =
         new ClientSubscription(
             relation,
@@ -119,12 +123,15 @@ final class SubscriptionRows implements Rows {
     if (statement.after().isEmpty() && !snapshot) {
       // It starts some epochs after it is asked for, and must miss nothing once it is open.
       try {
-        Changes start = awaitNext();
-        if (looksUp) {
-          lookUpSnapshot(statement, start);
+        if (sharesLookup) {
+          sharing.orElseThrow().beginAt(lookUpSnapshot(statement, OptionalLong.empty()));
+          // That judges the client's names at the snapshot's version, before any row is sent.
+          accept(awaitNext());
+        } else if (looksUp) {
+          var _ = lookUpSnapshot(statement, OptionalLong.of(awaitNext().version()));
           sharing.ifPresent(shared -> shared.skipThrough(lookedUpAt));
         } else {
-          accept(start);
+          accept(awaitNext());
         }
       } catch (IOException | RuntimeException failure) {
         close();
@@ -133,8 +140,18 @@ final class SubscriptionRows implements Rows {
     }
   }
 
-  /** Reads the few rows that meet a condition as a query does, which can use keys and indexes. */
-  private void lookUpSnapshot(Statement.Subscribe statement, Changes start) throws IOException {
+  private static boolean mayShareLookup(Statement.Subscribe statement, SubscriptionSource source) {
+    return SharedLookups.canShare(statement.where())
+        && SharedLookups.canShare(statement.snapshotWhere())
+        && source.hasPassed(source.versionMin());
+  }
+
+  /**
+   * Reads the few rows that meet a condition as a query does, which can use keys and indexes.
+   * {@code start} is the first version of its own subscription, if it has one.
+   */
+  private Changes lookUpSnapshot(Statement.Subscribe statement, OptionalLong start)
+      throws IOException {
     Catalog catalog = session.database().catalog();
     Relation live = catalog.findByOrigin(relation.origin()).orElse(relation);
     if (!failedRows.allowLookupOf(live, catalog)) {
@@ -150,12 +167,15 @@ final class SubscriptionRows implements Rows {
             DroppedColumns.livePlaces(relation.fields()).stream().map(all::get).toList());
     SharedLookups.Source source =
         new SharedLookups.Source(columns, shown.fields(), live.queryVersion());
-    Changes found =
-        session
-            .waiter()
-            .awaitIdly(session.sharing().lookups().read(source, where, start.version()));
+    SharedLookups lookups = session.sharing().lookups();
+    CompletableFuture<Changes> reading =
+        start.isPresent()
+            ? lookups.readAlone(source, where, start.getAsLong())
+            : lookups.readShared(relation, source, where);
+    Changes found = session.waiter().awaitIdly(reading);
     accept(found);
     lookedUpAt = found.version();
+    return found;
   }
 
   @Override

@@ -122,7 +122,7 @@ class SharedFeedsTest {
     }
     busy.readThrough(newest());
     assertThat(idle).noneMatch(client -> client.coming.isDone());
-    assertThat(rowsRead.get()).isEqualTo(2 * 200 - 1);
+    assertThat(rowsRead.get()).isEqualTo(2L * 200 - 1);
 
     nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
     publish(states.getLast(), 1);
@@ -174,7 +174,7 @@ class SharedFeedsTest {
   }
 
   private synchronized long newest() {
-    return states.size() - 1;
+    return states.size() - 1L;
   }
 
   private synchronized long openSources() {
@@ -311,8 +311,8 @@ class SharedFeedsTest {
               feeds,
               SharedFeeds.Kind.of(ORDERS, false),
               Selection.of(ORDERS, where).orElseThrow(),
-              OptionalLong.of(after),
               this);
+      subscription.begin(OptionalLong.of(after));
       coming = subscription.next();
     }
 
