@@ -63,12 +63,13 @@ Five nodes of four cores, alone on 32 cores, at 100,000 payments a second. These
 
 The second row proves nothing about latency. The others had no first version within the script's 20 s, or ended with `72000` at their resume, so we do not know how many were subscribed.
 
-Three nodes and their clients on four cores of a very busy machine, with 9,000 dashboards. Each row is one run, and all 9,000 copies were exact.
+With the nodes and their clients on four cores of a very busy machine, each row is one run. All copies were exact, and at most 10,000 reconnected.
 
-| | payments a second | rule's p99 alone, ms | beside them | while all connect | while all reconnect | nodes' cores alone | beside them |
+| | payments a second | rule's p99 alone, ms | beside them | while all connect | while they reconnect | nodes' cores alone | beside them |
 |---|---|---|---|---|---|---|---|
-| own starts, as administrator | 20,000 | 76 | 116 | 9,863 | 1,809 | 1.66 | 1.55 |
-| shared starts, as a user with only the view | 10,000 | 102 | 72 | 4,160 | 2,538 | 2.11 | 2.17 |
+| 9,000 on three nodes, before starts were shared | 20,000 | 76 | 116 | 9,863 | 1,809 | 1.66 | 1.55 |
+| 9,000 on three nodes, as a user with only the view | 10,000 | 102 | 72 | 4,160 | 2,538 | 2.11 | 2.17 |
+| 11,000 on five nodes | 10,000 | 170 | 154 | 6,757 | 1,538 | 3.05 | 3.28 |
 
 The cores include compiling, which was still falling. So the dashboards' steady cost is within the noise here. **A crowd that connects still delays the rule by seconds** on cores so full: logins and statements are not paced, and queue with the rule's own session.
 The goal of 40,000 subscribers on five nodes is not measured.
