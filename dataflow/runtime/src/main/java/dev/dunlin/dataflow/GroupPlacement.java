@@ -53,8 +53,8 @@ final class GroupPlacement {
             .filter(place -> !isWindow(key.get(place)))
             .boxed()
             .toList();
-    boolean hasIdentifier =
-        places.stream().anyMatch(place -> IDENTIFIERS.contains(key.get(place).type().kind()));
+    IntPredicate isIdentifier = place -> IDENTIFIERS.contains(key.get(place).type().kind());
+    boolean hasIdentifier = places.stream().anyMatch(isIdentifier::test);
     // Sums fold on the way, so even a hot key burdens no root. Single values do not fold, and those
     // of
     // many aggregates would all meet on one shard. Only a count of distinct values under a key that
@@ -65,8 +65,16 @@ final class GroupPlacement {
             .allMatch(call ->
                 call.distinct()
                     ? hasIdentifier && call.kind() == AggregateCall.Kind.COUNT
-                    : folds(call));
-    return isSafe ? places : SCATTERED;
+                    : folds(call) || (hasIdentifier && isExtreme(call)));
+    if (!isSafe) {
+      return SCATTERED;
+    }
+    // An id alone places the groups, so that all aggregates which have it are in one shuffle.
+    return hasIdentifier ? places.stream().filter(isIdentifier::test).toList() : places;
+  }
+
+  private static boolean isExtreme(CallShape call) {
+    return call.kind() == AggregateCall.Kind.MIN || call.kind() == AggregateCall.Kind.MAX;
   }
 
   private static boolean folds(CallShape call) {
