@@ -2,6 +2,7 @@
 """Runs up to four small clusters side by side, and prints each one's CPU time for an event.
 
 usage: run.py NAME:RATE:SET:SCENARIO ...   in the root of a checkout. SET is full, unlike, nomax or idnomax.
+A NAME that ends in + turns the one shuffle on.
 """
 
 import glob
@@ -49,11 +50,12 @@ def run(place: int, spec: str) -> None:
     open(f"{folder}/q.sql", "w").write(queries(kind))
     start = f"cluster start --dir {folder}/c --nodes 3 --cores-per-node {NODE_CORES} --shards-per-node {NODE_CORES}"
     start += f" --memory-per-node {HEAP} --port {port} --epoch-millis 100 --java-option=-XX:+AlwaysPreTouch --java-option=-Xms{HEAP}"
+    start += " --java-option=-Ddunlin.oneShuffle=true" if name.endswith("+") else ""
     sp.run(["taskset", "-c", cores, "./dunlin", *start.split()], check=True, stdout=sp.DEVNULL)
     pids = [int(open(f"{folder}/c/node-{i}.pid").read().split()[0]) for i in range(3)]
     options = f"--connect {','.join(f'127.0.0.1:{port + i}' for i in range(3))} --rate {rate} --seed 90419 --queries {folder}/q.sql "
     if scenario == "six":
-        options += f"--scenario hour-six --retention {WARM - 10}s --for {SPAN + 12}s"
+        options += f"--scenario hour-six --retention {WARM - 10}s --for {SPAN + 13}s"
     else:
         options += f"--cards {100000 if kind == 'unlike' else 1000000} --history {0 if kind == 'unlike' else 300000}"
         options += f" --ramp 16s --warm-up {WARM - 16}s --for {SPAN + 2}s"
@@ -74,8 +76,14 @@ def run(place: int, spec: str) -> None:
             spent = sum(n - before.get(t, ("", 0))[1] for t, (comm, n) in after.items() if re.match(pattern, comm))
             return f"{spent / 1e3 / events:.2f}"
 
-        last = re.sub(r"version|writes saved|rows held back|so far", "", lines[-1].strip())[:90]
-        print(name, micros("(?!C[12] Compiler)"), "us; workers, helpers", micros("worker|helper"), "mergers", micros("merger"), "|", last, flush=True)
+        held = not any(re.search("read the answers|ended the retention", line) for line in lines)
+        try:
+            bench.wait(int(os.environ.get("END", "22")))
+        except sp.TimeoutExpired:
+            pass
+        told = [" ".join(line.split())[:70] for line in lines if re.match(r"\s*(revision|refused|answers|FAILED|verdict|result)", line)]
+        spent = f"{micros('(?!C[12] Compiler)')} us, workers {micros('worker|helper')}" if held else "ENDED EARLY"
+        print(name, spent, "|", "; ".join(told)[:220] or lines[-1].strip()[:80], flush=True)
     finally:
         bench.kill()
         for pid in pids:

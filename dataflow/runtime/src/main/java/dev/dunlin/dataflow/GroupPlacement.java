@@ -30,6 +30,8 @@ final class GroupPlacement {
   private static final List<Type.Kind> IDENTIFIERS =
       List.of(Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.UUID);
 
+  private static final boolean ONE_SHUFFLE = Boolean.getBoolean("dunlin.oneShuffle");
+
   private GroupPlacement() {}
 
   /** Some places in the aggregate's key, or {@link #SCATTERED}. */
@@ -65,12 +67,12 @@ final class GroupPlacement {
             .allMatch(call ->
                 call.distinct()
                     ? hasIdentifier && call.kind() == AggregateCall.Kind.COUNT
-                    : folds(call) || (hasIdentifier && isExtreme(call)));
+                    : folds(call) || (ONE_SHUFFLE && hasIdentifier && isExtreme(call)));
     if (!isSafe) {
       return SCATTERED;
     }
     // An id alone places the groups, so that all aggregates which have it are in one shuffle.
-    return hasIdentifier ? places.stream().filter(isIdentifier::test).toList() : places;
+    return ONE_SHUFFLE && hasIdentifier ? places.stream().filter(isIdentifier::test).toList() : places;
   }
 
   private static boolean isExtreme(CallShape call) {
