@@ -8,6 +8,7 @@ import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnBuilder;
 import dev.dunlin.core.Marks;
+import dev.dunlin.core.meter.Meter;
 import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -65,6 +66,26 @@ class RandomConditionsTest {
       }
     }
     assertThat(codedBatches).isGreaterThan(3000);
+  }
+
+  /** Views share their kernels, so what one pass never computed must not count for another. */
+  @Test
+  void aMeterThatStopsACallLeavesNoTrace() {
+    Meter stopping =
+        new Meter() {
+          @Override
+          public boolean admits(Object call) {
+            return false;
+          }
+        };
+    for (int seed = 0; seed < 1500; seed++) {
+      random = new Random(seed);
+      Expr condition = condition(2);
+      Evaluator evaluator = Evaluator.compile(condition);
+      Batch batch = batch();
+      var _ = stopping.during(() -> evaluator.evaluate(batch));
+      compare(evaluator, condition, batch, "seed " + seed);
+    }
   }
 
   private void compare(Evaluator evaluator, Expr condition, Batch batch, String seed) {

@@ -8,7 +8,9 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.TextDictionary;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.value.Meaning;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class TextTest implements Kernel {
   /** Bounds the search for the columns, which is made at each call of an expression. */
   private static final int CALLS_MAX = 32;
+
+  /**
+   * These make a value of an error. A call that a meter has stopped gives an error for one pass
+   * only, and nothing that follows from that may be remembered.
+   */
+  private static final Set<String> HIDING_ERRORS =
+      Set.of(Ops.IS_ERROR, Ops.KEY_HASH, Ops.KEY_AMONG);
 
   private static final int CODE_BITS = Integer.numberOfTrailingZeros(TextDictionary.CAPACITY);
   private static final int SLOT_BITS_MIN = 6;
@@ -159,7 +168,7 @@ final class TextTest implements Kernel {
 
   /**
    * Adds the columns that an expression reads, and says how many of so many calls are left. That is
-   * negative if it has more, or reads anything but two texts.
+   * negative if it has more, hides errors, or reads anything but two texts.
    */
   private static int findColumns(Expr expression, IntArrayList columns, int callsLeft) {
     if (expression instanceof Expr.Input(int index, Type type)) {
@@ -170,7 +179,7 @@ final class TextTest implements Kernel {
     }
     int left = callsLeft;
     if (expression instanceof Expr.Call call) {
-      left--;
+      left = HIDING_ERRORS.contains(call.function()) ? -1 : left - 1;
       for (int at = 0; at < call.arguments().size() && left >= 0; at++) {
         left = findColumns(call.arguments().get(at), columns, left);
       }
