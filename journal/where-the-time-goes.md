@@ -107,3 +107,13 @@ The rule that lets starved nodes stand aside marked two other machines, and read
 - **Racing alone may not reach 500 ms.** Argued from the typical parts above: 41 ms of work, 145 of travel, up to 186 in the open epoch, 50 in the client's batch, and four more messages of 4 ms make 440, with no tail at all.
   So the length of an epoch and the five rounds in a row come next. The second exchange's 55 ms of travel is the largest single part.
 - **A slow spare must cost the others nothing.** The worst machine could not keep up at all, so a runner there will fall behind for good, and must not be waited for or buffered for.
+
+# With spares, the wide log and late guests
+
+## The question for 120 nodes
+
+Do the first three stages hide a starved machine and a kill on real machines, and what do they cost there when nothing is wrong?
+
+**Why one machine cannot tell.** Spares rest on a busy machine, and where all nodes share their cores there is no slow machine to hide.
+
+**Smallest cluster.** 120 nodes are past the size at which a cluster gets guests by default, and have two hops. They take 15 machines of 8 cores. Each build has a generator's machine, so that one's check can run beside the other's load.
