@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateGuestsTest {
   private static final long MILLI = 1_000;
   private static final long SECOND = 1_000_000;
+  private static final byte HOSTING_TAG = 20;
 
   private final Delay quick = new Delay(500, 1000, 10_000);
   private final Console console =
@@ -160,7 +161,8 @@ class LateGuestsTest {
         new Network.Loss(
             guest,
             message -> {
-              boolean isHeld = isData(message);
+              // As a witness it gets the rows from logs too.
+              boolean isHeld = message[0] == HOSTING_TAG;
               heldBytes[0] += isHeld ? message.length : 0;
               return isHeld;
             });
