@@ -62,6 +62,7 @@ A new routing term had cleaned up after every guest. Each of these now has its o
 ## Checks
 
 470 seeds with `--guests` passed, from 100,610,000 on: 100 with `--streaming`, 100 with `--banking`, and the rest mixed. 60 of them had the spares, and none the wide log. `dunlin chaos` has not been run.
+**Open:** seed `100690031 --guests` fails at `1807a0abe`, and passes before late guests. A subscriber stays at one version for good, after a guest is voted out and returns. It is not diagnosed. A guest's new session is in the same term, so look first at what a new term used to reset: `Feeds.resume`, `ScatterGather.resend`, `Guest.follows`, and `Guest.answer` dropping a reply.
 One build had four shortcuts on purpose: no inquiry, no check of a batch's catalog, no window, and 10 s for a small commit. `LateGuestsTest` failed in the case for each. Its case for a subscriber's snapshot passed even so, since a new feed waits for the host anyway.
 
 ## What it costs
