@@ -44,9 +44,13 @@ final class Sender {
     return Objects.equals(connection, newest);
   }
 
-  /** Takes up a connection, and sends again what some shard lacks. */
+  /** Takes up a connection. */
   void connect(Connection next) {
     connection = next;
+  }
+
+  /** Sends again what some shard lacks, over the connection that it has just taken up. */
+  void resend(Connection next) {
     feeds.forEach(feed -> send(next, feed));
     resend(next, sent.after(next.noneNeedThrough).iterator());
   }

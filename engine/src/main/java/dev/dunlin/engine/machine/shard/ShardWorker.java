@@ -306,6 +306,10 @@ public final class ShardWorker {
       questions.dropAll();
       firstOwnEpoch = isCopy ? Long.MAX_VALUE : Math.max(firstLive, next.firstFeedEpoch);
       sender.connect(next);
+      // A copy has sent nothing yet, and a later cut than its own may be safe already.
+      if (!isCopy) {
+        sender.resend(next);
+      }
       catchUp.begin(firstLive);
       flow.beginTerm(firstLive, isCopy);
     });
