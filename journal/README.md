@@ -49,6 +49,11 @@ The last column says what of an entry has been replaced, and where to read on.
 | [one-full-node](one-full-node.md) | Moving the shards of a node whose disk or heap is full | |
 | [fewer-owners](fewer-owners.md) | A third of the nodes own shards, and the others serve clients through them | |
 | [write-route](write-route.md) | Small writes share one round and one log record for each epoch | |
+| [spares](spares.md) | All three replicas run the shard, and race | |
+| [wide-log](wide-log.md) | A log that commits on any four of seven keepers, and the shortcuts that lose a write | |
+| [late-guests](late-guests.md) | No epoch, term or result waits for a node that owns no shard | |
+| [log-first](log-first.md) | Bulk writes are logged before they are routed. Built in part, and not in the product | |
+| [takeover](takeover.md) | Any replica takes a wide log over with no roster. Built in the log, and not in the product | |
 
 ## Failover and moves
 
@@ -181,6 +186,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [floods-and-rebuilds](floods-and-rebuilds.md) | One bound on what an epoch may send, and rebuilds past it | |
 | [results-of-any-size](results-of-any-size.md) | Streaming results and loads that exceed memory | |
 | [contained-exceptions](contained-exceptions.md) | Which internal errors suspend a view or refuse a definition, and which stop a node | |
+| [true-costs](true-costs.md) | Each view pays for its own functions | |
 
 ## Clients and access
 
@@ -191,6 +197,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [shell-sends-each-statement-alone](shell-sends-each-statement-alone.md) | Why `dunlin sql -c` is not one transaction | |
 | [credentials-and-tls](credentials-and-tls.md) | Credentials, and the choice of TLS engine | |
 | [users-and-grants](users-and-grants.md) | Users, owners and grants | |
+| [second-node](second-node.md) | The Java client turns to a second node when one stalls | |
+| [shared-feeds](shared-feeds.md) | Filtered subscribers share one feed, one index and their snapshots' reads | |
 
 ## Sources and sinks
 
@@ -228,6 +236,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [slowest-requests](slowest-requests.md) | Tail latency under 3,000 views | |
 | [lookups](lookups.md) | Reads by key | |
 | [copy-from-bytes](copy-from-bytes.md) | Parsing `COPY` data as bytes | |
+| [store-the-row-fold-later](store-the-row-fold-later.md) | What one shuffle and extremes without values can gain, and why they are not in the product | |
+| [conditions-without-an-index](conditions-without-an-index.md) | Cheaper filters and projections for unlike views. Finished, and not yet in the product | |
 
 ## Benchmarks and their runs
 
@@ -284,3 +294,5 @@ The last column says what of an entry has been replaced, and where to read on.
 | [migrations-in-the-simulator](migrations-in-the-simulator.md) | Migrations in the simulator | |
 | [promises-checked-for-format-8](promises-checked-for-format-8.md) | The promises, checked for format 8 | |
 | [types-as-keys-and-under-views](types-as-keys-and-under-views.md) | Comparing types with PostgreSQL, as keys and under views | |
+| [changed-tests-for-format-9](changed-tests-for-format-9.md) | Whether the connectors' changed tests are as strict as before | |
+| [changed-tests-of-the-engine-for-format-9](changed-tests-of-the-engine-for-format-9.md) | The same for the engine, and other inputs for its fixes | |

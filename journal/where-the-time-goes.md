@@ -117,3 +117,55 @@ Do the first three stages hide a starved machine and a kill on real machines, an
 **Why one machine cannot tell.** Spares rest on a busy machine, and where all nodes share their cores there is no slow machine to hide.
 
 **Smallest cluster.** 120 nodes are past the size at which a cluster gets guests by default, and have two hops. They take 15 machines of 8 cores. Each build has a generator's machine, so that one's check can run beside the other's load.
+
+## What the 120 showed
+
+One run of each build, one after the other on the same machines: `2f8e19d8` with the three stages, and then `6c01ac61`, which behaves as format 8's release. Each used its own Java client. Both had right answers, and **neither sustained the load**.
+
+```sh
+machine.sh generate run --rate 225000 --writers 120 --batch 50ms --history 0 --cards 1500000 --ramp 60s --warm-up 15s --for 145s --seed 70112 --expect-faults
+```
+
+These are waits until the last subscriber had a write, in ms, with the victims' own clients. The faults were fixed before the runs.
+
+| stretch | before: p50 | p99 | three stages: p50 | p99 |
+|---|---|---|---|---|
+| 48 s with no fault of ours | 377 | 788 | **886** | **4,021** |
+| 30 s with one machine's nodes stopped for 120 ms of each 200 | 1,092 | 12,480 | 869 | 2,334 |
+| the next 28 s | 735 | 2,560 | 760 | 1,933 |
+| 10 s from the kill of six nodes | 830 | 3,711 | 730 | 3,131 |
+| the last 25 s | 423 | 1,881 | 858 | 1,619 |
+| revision to result, over the whole run | 438 | 6,952 | 612 | 2,624 |
+
+**The stages hid most of the starved machine, and little of the kill. With no fault they were worse.** That last comparison is not clean, since the hosts took up to 58% of a machine in that run, and up to 35% in the other.
+But the median stayed above 700 ms in every stretch, so the usual case has probably become slower.
+
+| with no fault of ours: half, 90%, last | before | three stages |
+|---|---|---|
+| writes have arrived | 50, 55, 61 | 88, 112, 152 |
+| the close is committed | 66, 82, 96 | 114, 162, 253 |
+| the barrier has arrived | 104, 109, 117 | 272, 285, 310 |
+| the last changes have reached the hosts | 187, 191, 197 | 470, 487, 573 |
+| ms between epochs | 163 | 324 |
+| cores for an owner; for a guest | 0.36; 0.12 | 0.37; 0.33 |
+| of a guest's, the compiler | 0.03 | 0.09 |
+| an owner's event loop waited for a core | 4% | 13% |
+| an owner was in a sync; stopped by the collector | 1.3%; 0.5% | 1.6%; 1.6% |
+| the median machine was idle | 62% | 49% |
+
+The new build's times count from the first owner's writes, since hosts no longer ask their guests. That takes about 12 ms off them. The limit is again about 40 ms.
+
+**Why the last ones were last.** One machine had 79% of the new build's tails. Its host took 51% of it, and it was 9% idle. Its owners still close their epochs alone, and now share what is left of the machine with spares.
+All nodes together used 74% more CPU. On a machine with little to spare, that makes its owners slower, and until [takeover](takeover.md) everybody waits for them.
+
+**The rule for slow nodes did harm.** The new build went through 49 rosters before the kill, 17 of which marked or readmitted nodes of four machines, against 2 for the old build. A marked node's clients are refused, though a guest now holds up nobody.
+That also ended a first try of this run while it made its views, and we started it again on the same nodes.
+
+## What stands in the way
+
+1. An owner alone closes its epochs. [Log first](log-first.md) and [takeover](takeover.md) are built in part, and are not in the product.
+2. Spares should give way to the owners of their machine sooner than at 80% busy, and stolen time should count.
+3. A slow guest should stay in the cluster. Only its shard should move.
+4. Epochs grow when any node is short of CPU. They were twice as long here, and that rule is the likely cause.
+
+The next run needs both builds on the machines at the same time, or several turns of each.
