@@ -1,12 +1,13 @@
-# A copy that opened slowly stopped its node
+# A copy of a shard stopped its node if the next checkpoint came first
 
-**Promise.** G19: no node stops because of what happened to another.
+**Found by** the simulator, with `--migrating` and seed 12, once the spares had moved its timing.
 
-**How it showed.** Seven starved nodes were moving and splitting shards. Two of them exited with 70, a minute apart, with "epoch 407 is needed, but 419 was safe". No answer was wrong.
+**How it showed.** A wiped node was to take a shard over, and stopped with "epoch 197 is needed, but 197 was safe". Nothing was lost.
 
-**Cause.** A copy of a shard opens at a completed checkpoint, and then connects to the exchanges. If the next checkpoint was completed in between, its worker had been told to forget what it sent up to that one.
-Connecting asked for all that it had sent since its own cut, as an owner does in a new term, and so broke an invariant.
+**Cause.** Its copy was opened at one cut, and heard that a later one was safe before it was connected. A connection began by resending all that followed the shard's cut, and checked that none of it had been forgotten. A copy has sent nothing, so it has nothing to resend.
 
-Format 8's copies connected at the newest checkpoint, and left out the rows before it. Spares must send whole epochs, so all copies had begun to connect at their own cut. No release has the bug.
+**Fix.** Only an owner resends.
 
-**Still open.** A copy has sent nothing when it connects, so it need resend nothing. That fix and its test are in the history, as "Let a copy connect though a later checkpoint is safe".
+**Test.** `LateCopyTest`. The seed passes with the fix on the code on which it had failed.
+
+**Cost.** None.
