@@ -78,6 +78,9 @@ public final class HostedCluster implements Cluster {
   private boolean isLoading;
   private boolean abandoned;
 
+  /** The catalog's epoch at the host's first status, before which the gateway sends nothing. */
+  private long firstServedEpoch = Long.MAX_VALUE;
+
   private long firstOpenEpoch = Long.MAX_VALUE;
   private long openEpoch;
   private long reportedEpoch;
@@ -122,9 +125,13 @@ public final class HostedCluster implements Cluster {
     batches.abandon();
   }
 
-  /** Whether the host has ended the session. */
+  /**
+   * Whether the host has ended the session, or the catalog has skipped epochs in it, as when a
+   * replica here loads a checkpoint that is ahead of the barriers. The gateway may be waiting for a
+   * notice of those epochs, and sends its own again only in a new session.
+   */
   public boolean isEnded() {
-    return link.isEnded();
+    return link.isEnded() || catalogHistory.skippedThrough() >= firstServedEpoch;
   }
 
   public void receive(WireReader in) {
@@ -230,6 +237,7 @@ public final class HostedCluster implements Cluster {
       localShards.safe(newest.safeCut());
     }
     status = newest;
+    firstServedEpoch = Math.min(firstServedEpoch, catalogHistory.current());
     openEpoch = Math.max(openEpoch, newest.openEpoch());
     if (newest.isLive() && firstOpenEpoch == Long.MAX_VALUE) {
       firstOpenEpoch = newest.openEpoch();

@@ -68,6 +68,7 @@ public final class CatalogHistory {
   private long lastLastingEpoch;
   private long current = 1;
   private long safeCut;
+  private long skippedThrough;
 
   /** The notices of earlier epochs are not kept. */
   private long noticesFrom;
@@ -119,6 +120,11 @@ public final class CatalogHistory {
   /** The highest cut that this node knows to be safe. */
   public long safeCut() {
     return safeCut;
+  }
+
+  /** The cut of the last checkpoint that it took in place of barriers, or 0. */
+  public long skippedThrough() {
+    return skippedThrough;
   }
 
   /** The rules of the current epoch. */
@@ -305,6 +311,7 @@ public final class CatalogHistory {
     lastingDigest = other.lastingDigest;
     lastLastingEpoch = other.lastLastingEpoch;
     current = other.current;
+    skippedThrough = other.skippedThrough;
     noticesFrom = other.noticesFrom;
     safeCut = Math.max(safeCut, other.safeCut);
   }
@@ -312,6 +319,7 @@ public final class CatalogHistory {
   /** Takes the rows of all stores of notices at a safe cut, and applies what is news. */
   public void catchUp(SortedMap<Long, List<Batch>> stores, long cut) {
     if (current <= cut) {
+      skippedThrough = cut;
       Batch sum =
           CatalogDelta.sum(
               stores.entrySet().stream()

@@ -376,7 +376,7 @@ public final class NodeProcess {
     return isAlive;
   }
 
-  void receive(Machine from, byte[] message) {
+  public void receive(Machine from, byte[] message) {
     if (message[0] == MEMBERSHIP_TAG) {
       membershipMail.pass(
           () -> membershipThread.execute(() -> engine.receiveControl(from.address(), message)));
