@@ -473,12 +473,22 @@ public final class DirectSession {
   private void recheck(Request.Write request, Relation.Table table, Batch sent, Catalog checkedBy) {
     Catalog now = database.catalog();
     if (now != checkedBy) {
-      if (!described(stored(request.table(), now), request.stamp(), now).relation().equals(table)) {
+      Relation present = described(stored(request.table(), now), request.stamp(), now).relation();
+      // The shards judge each row's age by their own catalog. Only a write that must be saved
+      // whole needs the retention here, to know whether to try its rows first.
+      if (!present.equals(table)
+          && (request.isWhole()
+              || !(present instanceof Relation.Table altered)
+              || !withoutRetention(altered).equals(withoutRetention(table)))) {
         throw definitionHasChanged();
       }
       ConnectorTables.checkClientMayWrite(table, now);
       principal.checkMayPut(table, sent);
     }
+  }
+
+  private static Relation.Table withoutRetention(Relation.Table table) {
+    return table.with(table.options().withRetention(Optional.empty()));
   }
 
   private static SqlException definitionHasChanged() {
