@@ -296,3 +296,5 @@ The last column says what of an entry has been replaced, and where to read on.
 | [types-as-keys-and-under-views](types-as-keys-and-under-views.md) | Comparing types with PostgreSQL, as keys and under views | |
 | [changed-tests-for-format-9](changed-tests-for-format-9.md) | Whether the connectors' changed tests are as strict as before | |
 | [changed-tests-of-the-engine-for-format-9](changed-tests-of-the-engine-for-format-9.md) | The same for the engine, and other inputs for its fixes | |
+| [promises-checked-for-format-9](promises-checked-for-format-9.md) | The promises under faults aimed at witnesses, spares and late guests | |
+| [changed-tests-of-the-first-stages](changed-tests-of-the-first-stages.md) | Which tests and promises became looser with spares, wide logs and late guests | |

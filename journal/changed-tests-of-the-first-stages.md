@@ -60,3 +60,8 @@ The first five are weaker only where logs have witnesses. Those begin by themsel
 | U1 | Stronger |
 
 The page still says "None of these promises is withdrawn", and does not say that these were narrowed.
+
+## Changed after that review
+
+`RunningCopiesTest` failed once backfills became quicker. Its copies were then taken just as an idle epoch closed, so they showed to be outdated and the cluster waited, as it should. Pauses of 4 to 8 s in place of its 10 passed, and 9 to 16 failed.
+It now copies just after an epoch has finished, with the same assertions. Without the veto that it guards, five of its six cases fail.

@@ -35,6 +35,7 @@ class RunningCopiesTest {
         any(), "CREATE MATERIALIZED VIEW v AS SELECT k % 23 AS b, count(*) AS n FROM t GROUP BY 1");
     insertFrom(0);
     console.scheduler.runFor(10 * SECOND);
+    awaitNewEpoch();
     Roster roster = cluster.rosters().newest();
     Map<Machine, Machine.Backup> copies = new HashMap<>();
     roster.shards().get(earlyShard).group().stream()
@@ -48,6 +49,17 @@ class RunningCopiesTest {
     insertFrom(2 * ROWS);
     restartAll(Map.of());
     assertThat(agreedCount()).isEqualTo(kept + ROWS);
+  }
+
+  /**
+   * If an idle epoch closed between the copies too, the early ones would show to be outdated, and
+   * the cluster would wait instead of having to decide.
+   */
+  private void awaitNewEpoch() {
+    long version = any().status().version();
+    while (any().status().version() == version) {
+      console.scheduler.runFor(SECOND / 10);
+    }
   }
 
   private void insertFrom(int first) {
