@@ -27,6 +27,12 @@ final class Writes {
   private static final long ORPHAN_WAIT_MILLIS = 20;
   private static final int EPOCHS_TO_A_RESULT = 4;
 
+  /**
+   * How much longer a write waits if recent changes held it up. Even with no load, their memory
+   * comes back only after the next cut, once the versions before that are no longer readable.
+   */
+  private static final long CHECKPOINT_WAIT_MILLIS = 1_000;
+
   /** The next step of a write that has begun, which waits for room. */
   private record Paused(PendingWrite write, Runnable step) {}
 
@@ -42,6 +48,7 @@ final class Writes {
 
   private final WritePhases phases;
   private final RequestMemory.Account held;
+  private long awaitedCheckpointAtMillis = Long.MIN_VALUE;
 
   /** {@code isInTenure} first gives up the writes of any tenure that has ended. */
   Writes(GatewayContext gatewayContext, BooleanSupplier isInTenure) {
@@ -204,6 +211,12 @@ final class Writes {
     registrations.tick();
     Cluster cluster = gatewayContext.cluster();
     long now = gatewayContext.nowMillis();
+    if (cluster != null
+        && cluster.isShortOf(Shortage.RECENT)
+        && writeAdmission.isIdle()
+        && !cluster.isBehindWithCheckpoints()) {
+      awaitedCheckpointAtMillis = now;
+    }
     for (PendingWrite write : List.copyOf(pending)) {
       askForDiskRoom(write, cluster);
       if (hasWaitedTooLong(gatewayContext, write.movedAtMillis)) {
@@ -221,7 +234,7 @@ final class Writes {
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && cluster != null
           && !write.terms.continues()
-          && now - write.queuedAtMillis > stalls.roomWaitMillis(now) + graceMillis()) {
+          && now - write.queuedAtMillis > roomWaitMillis(write, now)) {
         shedding.refusedOne(now);
         phases.fail(write, WriteErrors.overloaded());
       }
@@ -273,6 +286,12 @@ final class Writes {
             ? 0
             : now - queued.getFirst().queuedAtMillis,
         now);
+  }
+
+  private long roomWaitMillis(PendingWrite write, long now) {
+    return stalls.roomWaitMillis(now)
+        + graceMillis()
+        + (write.queuedAtMillis <= awaitedCheckpointAtMillis ? CHECKPOINT_WAIT_MILLIS : 0);
   }
 
   private long graceMillis() {
