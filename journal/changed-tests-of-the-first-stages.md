@@ -65,3 +65,5 @@ The page still says "None of these promises is withdrawn", and does not say that
 
 `RunningCopiesTest` failed once backfills became quicker. Its copies were then taken just as an idle epoch closed, so they showed to be outdated and the cluster waited, as it should. Pauses of 4 to 8 s in place of its 10 passed, and 9 to 16 failed.
 It now copies just after an epoch has finished, with the same assertions. Without the veto that it guards, five of its six cases fail.
+
+`BackupCommandTest` repeated a write with `RETURNING` after the restore of an old backup, and expected its rows. It now expects the `40003` that [such repeats get](old-retries.md), and still checks that nothing changed.

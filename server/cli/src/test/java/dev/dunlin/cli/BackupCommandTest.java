@@ -288,7 +288,7 @@ class BackupCommandTest {
     restore(cluster, later).assertFailure("needs a later release of Dunlin: it has format 2");
 
     restore(cluster, FORMAT_1).assertSuccess();
-    EveryKind.check(cluster, versionOf(FORMAT_1));
+    EveryKind.check(cluster, versionOf(FORMAT_1), true);
   }
 
   @Test

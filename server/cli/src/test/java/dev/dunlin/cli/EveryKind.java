@@ -74,18 +74,24 @@ final class EveryKind {
     for (String statement : DEFINITIONS.split(";", -1)) {
       sql(cluster, statement);
     }
-    sendNamedWrites(cluster);
+    sendNamedWrites(cluster, false);
   }
 
   /** It writes too, so it can run only once on a cluster. */
   static void check(LocalCluster cluster, long savedVersion) throws SQLException {
+    check(cluster, savedVersion, false);
+  }
+
+  /** Before format 8, too little was kept to give a repeat its {@code RETURNING}. */
+  static void check(LocalCluster cluster, long savedVersion, boolean isBeforeFormat8)
+      throws SQLException {
     checkRows(cluster);
     assertThat(Long.parseLong(sql(cluster, "SELECT _version FROM everything").getFirst()))
         .isGreaterThan(savedVersion);
 
     // A repeat gets its first answer and changes nothing, and no other write may take its name.
     sql(cluster, "INSERT INTO clicks VALUES ('cart')");
-    sendNamedWrites(cluster);
+    sendNamedWrites(cluster, isBeforeFormat8);
     assertThat(sql(cluster, "DELETE FROM clicks WHERE page = 'cart'")).containsExactly("1");
     checkRows(cluster);
     assertFails(cluster, "admin", "SET write_id = 'till:0'; DELETE FROM accounts", "22023");
@@ -122,13 +128,21 @@ final class EveryKind {
     assertThat(sql(cluster, "SELECT * FROM everything")).containsExactly("20239");
   }
 
-  private static void sendNamedWrites(LocalCluster cluster) throws SQLException {
+  private static void sendNamedWrites(LocalCluster cluster, boolean isBeforeFormat8)
+      throws SQLException {
     for (int index = 0; index < NAMED_WRITES.size(); index++) {
       try (Connection connection = connect(cluster, "admin")) {
         run(connection, "SET write_id = 'till:%d'".formatted(index));
-        assertThat(String.join(" ", run(connection, NAMED_WRITES.get(index))))
-            .as(NAMED_WRITES.get(index))
-            .isEqualTo(ANSWERS.get(index));
+        String write = NAMED_WRITES.get(index);
+        if (isBeforeFormat8 && write.contains("RETURNING")) {
+          assertThatThrownBy(() -> run(connection, write))
+              .hasMessageContaining("the write is saved")
+              .hasFieldOrPropertyWithValue("SQLState", "40003");
+        } else {
+          assertThat(String.join(" ", run(connection, write)))
+              .as(write)
+              .isEqualTo(ANSWERS.get(index));
+        }
       }
     }
   }
