@@ -267,6 +267,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [a-long-run-in-real-time](a-long-run-in-real-time.md) | 92 minutes with real windows, expiry and faults, whose answers are unchecked | |
 | [collectors-and-longer-epochs](collectors-and-longer-epochs.md) | Options of the JVM, longer epochs, and two changes that are not merged | |
 | [cost-of-the-fixes-for-format-8](cost-of-the-fixes-for-format-8.md) | The main job before and after those fixes | |
+| [cost-of-the-fixes-for-format-9](cost-of-the-fixes-for-format-9.md) | The sixth hour on five nodes, beside format 8's release | |
 
 ## Testing
 
