@@ -28,7 +28,7 @@ Waiting for every source that has had no event was the other option. One empty t
 Only PostgreSQL's events have a place by which a repeat is known. A revision that the database raises makes a repeated update lose. A record's timestamp or a default does not, since a repeat gets a new one.
 Refusing these databases altogether would have cost their users whole transactions.
 
-One case [is left](bugs/repeat-of-another-database-brings-a-row-back.md): after a delete, a row with a revision that is no higher is either a repeat or a key that was inserted again. If the tombstone won, the second would be lost for good. The row wins, as before, so a repeat shows a deleted row until its delete is repeated, and the table ends right.
+One case was left, and [was closed later](bugs/repeat-of-another-database-brings-a-row-back.md) by those databases' own places: after a delete, a row with a revision that is no higher is either a repeat or a key that was inserted again. If the tombstone won, the second would be lost for good. The row wins, as before, so a repeat shows a deleted row until its delete is repeated, and the table ends right.
 Finding repeats by commit times was weighed. MySQL's may step back in ordinary traffic, and each step would search the topic. No such database is tested here.
 
 ## A waiver never overrides a failed check

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DebeziumRefusalsTest {
   private static final String PLAIN = "(id INT PRIMARY KEY, n INT)";
   private static final String UNCHECKED = ", format = 'debezium', unchecked = 'all'";
-  private static final String OF_MYSQL = "'connector':'mysql','db':'shop'";
+  private static final String OF_MYSQL = "'connector':'mysql','db':'shop','file':'log.1','pos':4";
 
   @ParameterizedTest
   @CsvSource({"debezium, debezium", "debezium, upsert", "json, debezium"})

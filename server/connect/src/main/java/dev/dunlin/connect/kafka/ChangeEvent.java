@@ -99,8 +99,13 @@ final class ChangeEvent {
         : OptionalLong.empty();
   }
 
-  /** Whether it has a place in PostgreSQL's WAL, by which {@link ResentEvents} knows a repeat. */
-  boolean hasPlace() {
+  /** Whether it is a change with no place in a log, by which {@link ResentEvents} knows a repeat. */
+  boolean lacksPlace() {
+    return !op.equals("r") && LogPlace.of(source).isEmpty();
+  }
+
+  /** Whether it has a place in a WAL like PostgreSQL's. */
+  boolean hasWalPlace() {
     return source.containsKey("txId")
         && TransactionMark.SEQUENCE.matcher(source.getOrDefault("sequence", "")).matches();
   }

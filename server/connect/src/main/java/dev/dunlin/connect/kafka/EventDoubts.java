@@ -114,11 +114,18 @@ final class EventDoubts {
     if (foreign.isPresent() || !isFromDatabase) {
       return foreign;
     }
-    if (!event.isFromPostgres() && !hasRevision(event) && !event.hasPlace()) {
+    boolean isOfOther = !event.isFromPostgres() && !event.hasWalPlace();
+    if (isOfOther && !hasRevision(event)) {
       return fault(
           Check.EVENTS.found(
               "a connector sends events again after a crash, which for this database would take rows back to earlier values",
               "Follow the topic with a table whose revision column is one that the database raises with each change of a row."));
+    }
+    if (isOfOther && event.lacksPlace()) {
+      return fault(
+          Check.EVENTS.found(
+              "a connector sends events again after a crash, and this one's have no place in the database's log by which to know them",
+              "Flatten the events with their deletes, use the format upsert, and never give a deleted key a lower revision."));
     }
     return Optional.of(
             lackingBySender.computeIfAbsent(Sender.of(event), sender -> lacking(source, sender)))

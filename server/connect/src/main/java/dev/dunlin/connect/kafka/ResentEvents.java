@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Recognises the events of one partition that Connect sends again after a crash, so that they can
  * be skipped.
  *
- * <p>A place in the WAL only raises the suspicion: another database has the same places, and the
+ * <p>A place in the database's log only raises the suspicion: another database has the same places, and the
  * first sending may have had a gap. The proof is the event's <em>original</em>, an equal event at
  * an earlier offset which the source has read. Skipping begins where the places step back, and
  * lasts while the events follow each other as their originals do. So once an event is applied, all
@@ -127,7 +127,7 @@ final class ResentEvents implements AutoCloseable {
     } else if (skippedFrom == NONE) {
       skippedFrom = record.offset();
     }
-    previous = mark.orElse(previous);
+    previous = mark.filter(event -> event.hasPlace() || previous == null).orElse(previous);
     previousKey = record.key();
   }
 
@@ -158,9 +158,7 @@ final class ResentEvents implements AutoCloseable {
     }
     TopicCursor cursor = originals == null ? new TopicCursor(shift, record.partition()) : originals;
     originals = cursor;
-    cursor.seek(
-        offsetBefore(
-            cursor, mark.commitMillis() - SKEW_MILLIS, Math.max(start, cursor.start()), before));
+    cursor.seek(offsetBefore(cursor, mark, Math.max(start, cursor.start()), before));
     List<Long> copies = new ArrayList<>();
     ConsumerRecord<byte[], byte[]> next;
     while ((next = cursor.next(before)) != null) {
@@ -172,16 +170,18 @@ final class ResentEvents implements AutoCloseable {
   }
 
   /**
-   * An offset before the events that were committed since a time. Kafka's timestamps are of another
-   * clock, so they only give a first guess.
+   * An offset before an event's first sending. Kafka's timestamps are of another clock, so they only
+   * give a first guess.
    */
-  private long offsetBefore(TopicCursor cursor, long commitMillis, long start, long end) {
+  private long offsetBefore(TopicCursor cursor, TransactionMark mark, long start, long end) {
+    long commitMillis = mark.commitMillis() - SKEW_MILLIS;
     long offset = Math.min(cursor.offsetAt(commitMillis).orElse(end), end) - 2;
     for (long step = 16; offset > start; offset -= step, step *= 2) {
       cursor.seek(offset);
       if (Optional.ofNullable(cursor.nextEvent(end))
           .flatMap(this::markOf)
           .filter(found -> !found.hasPlace() || found.commitMillis() < commitMillis)
+          .filter(found -> !mark.hasEarlierPlaceThan(found))
           .isPresent()) {
         return offset;
       }

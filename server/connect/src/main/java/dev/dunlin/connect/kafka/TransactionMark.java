@@ -20,6 +20,7 @@ import tools.jackson.core.JsonToken;
  * @param lastCommit in PostgreSQL's WAL, where the commit before this transaction's is, or 0
  * @param lsn where the event is there, or 0
  * @param commitMillis by the database's clock, or 0
+ * @param place in another database's log. A row of a snapshot has none
  */
 record TransactionMark(
     String id,
@@ -28,7 +29,8 @@ record TransactionMark(
     String prefix,
     long lastCommit,
     long lsn,
-    long commitMillis) {
+    long commitMillis,
+    Optional<LogPlace> place) {
   static final Pattern SEQUENCE = Pattern.compile("\\[(?:null|\"(\\d{1,18})\"),\"(\\d{1,18})\"]");
 
   /** Empty for a tombstone, or a record that cannot be read. */
@@ -56,7 +58,8 @@ record TransactionMark(
             source.getOrDefault("name", ""),
             hasSequence ? number(sequence.group(1)) : 0,
             hasSequence ? number(sequence.group(2)) : 0,
-            number(source.get("ts_ms"))));
+            number(source.get("ts_ms")),
+            LogPlace.of(source).filter(_ -> isStreamed)));
   }
 
   /** Whether its transaction was committed before the other's, so that Connect repeats it. */
@@ -69,20 +72,27 @@ record TransactionMark(
     return other.hasPlace() && isBefore(other) && commitMillis <= other.commitMillis;
   }
 
-  /** Whether it is of a transaction, and has a place in the WAL. */
+  /** Whether it is a change with a place in its database's log. */
   boolean hasPlace() {
-    return !id.isEmpty() && lsn > 0;
+    return place.isPresent() || (!id.isEmpty() && lsn > 0);
   }
 
   boolean hasPlaceOf(TransactionMark other) {
-    return id.equals(other.id) && lsn == other.lsn && commitMillis == other.commitMillis;
+    return (place.isPresent() ? place.equals(other.place) : id.equals(other.id) && lsn == other.lsn)
+        && commitMillis == other.commitMillis;
   }
 
   /** Whether one sending could not have it after the other. The rows of a COPY share places. */
   boolean stepsBackFrom(TransactionMark other) {
-    return id.equals(other.id)
-        ? lsn < other.lsn || (lsn == other.lsn && order > 0 && order <= other.order)
-        : isBefore(other);
+    return hasEarlierPlaceThan(other)
+        || (id.equals(other.id)
+            ? lsn < other.lsn || (lsn == other.lsn && order > 0 && order <= other.order)
+            : isBefore(other));
+  }
+
+  /** For other databases than PostgreSQL, whose times need not follow their logs. */
+  boolean hasEarlierPlaceThan(TransactionMark other) {
+    return place.isPresent() && other.place.filter(place.get()::isBefore).isPresent();
   }
 
   private static void read(

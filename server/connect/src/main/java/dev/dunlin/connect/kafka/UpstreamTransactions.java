@@ -26,6 +26,7 @@ final class UpstreamTransactions {
   private final TransactionEnds ends;
   private final ResentEvents resent;
   private final Envelope envelope;
+  private final boolean isDebezium;
   private final boolean isActive;
   private final boolean mayTear;
 
@@ -44,6 +45,7 @@ final class UpstreamTransactions {
     this.source = source;
     this.ends = ends;
     envelope = new Envelope(source);
+    isDebezium = source.format().equals("debezium");
     isActive = SourceFamily.admits(source);
     mayTear = new Unchecked(source).has(Check.TRANSACTIONS);
   }
@@ -56,14 +58,16 @@ final class UpstreamTransactions {
 
   /** Reading goes on after this record. */
   void recall(ConsumerRecord<byte[], byte[]> record) {
-    boolean isTombstone = isActive && record.value() == null;
-    newest = (isTombstone ? resent.eventBefore(record) : markOf(record)).orElse(null);
+    if (isActive) {
+      newest = (record.value() == null ? resent.eventBefore(record) : markOf(record)).orElse(null);
+    }
   }
 
   /** Looks at the next record, and ends the batch's transaction if that is of a later one. */
   void meet(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
-    met = markOf(record);
-    isMetResent = isActive && resent.isResent(record, met);
+    Optional<TransactionMark> event = markOf(record);
+    isMetResent = isDebezium && resent.isResent(record, event);
+    met = event.filter(_ -> isActive);
     if (!isMetResent && met.filter(mark -> !isOfNewest(mark) && !isRepeat(mark)).isPresent()) {
       batch.endTransaction();
     }
@@ -137,7 +141,7 @@ final class UpstreamTransactions {
   }
 
   private Optional<TransactionMark> markOf(ConsumerRecord<byte[], byte[]> record) {
-    return isActive ? TransactionMark.of(envelope, record.value()) : Optional.empty();
+    return isDebezium ? TransactionMark.of(envelope, record.value()) : Optional.empty();
   }
 
   private SqlException stall(String why) {
