@@ -86,3 +86,13 @@ The release's builds have no figure, since other work took its cores during that
 
 With `--epoch-millis 1000`, `filter` took 1.0 s, `aggregate` 1.4 s and `twenty` 2.9 s. That says little about 800 nodes, since epochs came several times as often during the builds.
 What counts there is the number of epochs, and `LargeHistoryTest` holds a selective build under 30. Its steps still start at 32 rows and come one at a time, so it takes longer where every epoch must.
+
+# On seven real machines
+
+## The question
+
+With the stalls fixed and the filtered scan in, which of the goals hold with 121 million payments on each shard, and which gap is the worst?
+
+**Why one machine cannot tell.** There the page cache holds every file. A node of the customer's has 4 GiB for 20 GB of files.
+
+**Smallest cluster.** Seven nodes give two shards, so that rows cross between shards, and one node with no data. They have three cores while the history loads, and then one core and 4 GiB. The generator has a machine of 8 cores.

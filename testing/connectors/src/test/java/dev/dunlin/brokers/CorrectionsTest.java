@@ -255,7 +255,8 @@ class CorrectionsTest {
     Feed feed =
         Feed.create(
             rig, "reused_" + partitions, partitions, REVISED, DEBEZIUM + ", unchecked = 'all'");
-    String event = "{'op':'%s','%s':%s,'source':{'connector':'mysql','db':'shop','file':'log.1','pos':4}}";
+    String event =
+        "{'op':'%s','%s':%s,'source':{'connector':'mysql','db':'shop','file':'log.1','pos':4}}";
     for (int id = 1; id <= 2; id++) {
       String row = "{'id':" + id + ",'rev':%d,'amount':7}";
       feed.send(id, event.formatted("c", "after", row.formatted(5)));

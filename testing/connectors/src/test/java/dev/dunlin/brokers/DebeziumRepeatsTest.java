@@ -31,7 +31,9 @@ class DebeziumRepeatsTest {
       String[] record = records.get(r).split("\t", 2);
       rig.send(feed.name(), 0, record[0], record[1].equals("null") ? null : record[1]);
       if (r >= 13 && r < 26) {
-        assertThat(feed.rows()).as("after record %d", r).containsExactly("3|2|11", "8|1|0", "9|1|0");
+        assertThat(feed.rows())
+            .as("after record %d", r)
+            .containsExactly("3|2|11", "8|1|0", "9|1|0");
       }
     }
     assertThat(feed.rows()).containsExactly("2|1|20", "3|2|11", "8|1|0", "9|1|0");

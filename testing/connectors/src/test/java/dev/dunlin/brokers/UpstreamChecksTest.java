@@ -452,7 +452,9 @@ class UpstreamChecksTest {
             1,
             PLAIN + " WITH (revision = 'n')",
             ", format = 'debezium', topic_prefix = 'torn', database_table = 'shop.t'");
-    other.send(1, "{'op':'c','after':{'id':1,'n':1},'source':{'connector':'mysql','db':'shop','file':'log.1','pos':4}}");
+    other.send(
+        1,
+        "{'op':'c','after':{'id':1,'n':1},'source':{'connector':'mysql','db':'shop','file':'log.1','pos':4}}");
     rig.sql(other.awaitStallAt(0, "transactions whole"));
     assertThat(other.rows()).containsExactly("1|1");
   }

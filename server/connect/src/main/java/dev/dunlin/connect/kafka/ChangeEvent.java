@@ -99,7 +99,9 @@ final class ChangeEvent {
         : OptionalLong.empty();
   }
 
-  /** Whether it is a change with no place in a log, by which {@link ResentEvents} knows a repeat. */
+  /**
+   * Whether it is a change with no place in a log, by which {@link ResentEvents} knows a repeat.
+   */
   boolean lacksPlace() {
     return !op.equals("r") && LogPlace.of(source).isEmpty();
   }

@@ -11,7 +11,9 @@ record LogPlace(String major, String minor) {
   /** Of MySQL and MariaDB; of SQL Server, Db2 and Informix; and of Oracle. */
   private static final List<List<String>> FIELDS =
       List.of(
-          List.of("file", "pos"), List.of("commit_lsn", "change_lsn"), List.of("commit_scn", "scn"));
+          List.of("file", "pos"),
+          List.of("commit_lsn", "change_lsn"),
+          List.of("commit_scn", "scn"));
 
   /** Each is a number, a name that ends in one, or hexadecimal digits of a fixed width. */
   private static final Comparator<String> ORDER =

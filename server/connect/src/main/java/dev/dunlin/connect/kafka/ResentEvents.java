@@ -15,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Recognises the events of one partition that Connect sends again after a crash, so that they can
  * be skipped.
  *
- * <p>A place in the database's log only raises the suspicion: another database has the same places, and the
- * first sending may have had a gap. The proof is the event's <em>original</em>, an equal event at
- * an earlier offset which the source has read. Skipping begins where the places step back, and
- * lasts while the events follow each other as their originals do. So once an event is applied, all
- * later ones of its sending are too.
+ * <p>A place in the database's log only raises the suspicion: another database has the same places,
+ * and the first sending may have had a gap. The proof is the event's <em>original</em>, an equal
+ * event at an earlier offset which the source has read. Skipping begins where the places step back,
+ * and lasts while the events follow each other as their originals do. So once an event is applied,
+ * all later ones of its sending are too.
  */
 final class ResentEvents implements AutoCloseable {
   /** Commits are not quite in the order of their times. */
@@ -170,8 +170,8 @@ final class ResentEvents implements AutoCloseable {
   }
 
   /**
-   * An offset before an event's first sending. Kafka's timestamps are of another clock, so they only
-   * give a first guess.
+   * An offset before an event's first sending. Kafka's timestamps are of another clock, so they
+   * only give a first guess.
    */
   private long offsetBefore(TopicCursor cursor, TransactionMark mark, long start, long end) {
     long commitMillis = mark.commitMillis() - SKEW_MILLIS;
