@@ -58,7 +58,7 @@ final class Cursor {
       next =
           record.header().kind() == Kind.CLOSE
               ? new Entry.Close(epoch)
-              : new Entry.Input(epoch, record.payload(), record.header().stamp());
+              : new Entry.Input(epoch, record.payload(), record.header().term());
     }
     return next;
   }

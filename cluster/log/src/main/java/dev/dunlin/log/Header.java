@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All of a record but its payload. docs/internals/formats.md has the layout.
  *
- * @param stamp the number of the roster under which the owner made it
+ * @param stamp that of the {@link Ballot} in which it was made
  * @param previousStamp the stamp of the record that it follows
  * @param index the record's place in its shard's log, from 1
  * @param committed the index that was committed when the owner made this record, or 0 in an opening
@@ -32,6 +32,10 @@ record Header(
 
   private static final int MAGIC = 0x44554E4C; // "DUNL"
   private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
+
+  long term() {
+    return Ballot.ofStamp(stamp).term();
+  }
 
   /** The header as it is stored at {@code place}. */
   byte[] encode(Place place) {

@@ -1,7 +1,9 @@
 package dev.dunlin.log;
 
 import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -48,6 +50,12 @@ public final class InputLog {
     /** The owner of a shard that this node follows has closed an epoch. */
     default void sawClose(long epoch) {}
 
+    /**
+     * Another replica has taken over a log that this node had opened. Its cursor is gone, and its
+     * appends that were not committed may or may not be. It must not call back into the log.
+     */
+    default void deposed(ShardId shard) {}
+
     /** Says something to the operator. */
     void log(String line);
   }
@@ -56,9 +64,13 @@ public final class InputLog {
   private final Limits limits;
   private final Storage storage;
   private final Map<Integer, Role> roles = new HashMap<>();
-  private final List<Owner> owners = new ArrayList<>();
+  private final List<Leader> leaders = new ArrayList<>();
+  private final Map<Integer, Shard> placed = new TreeMap<>();
   private final Map<Integer, LogTail> tails = new HashMap<>();
   private @Nullable Post post;
+  private @Nullable Roster newest;
+  private @Nullable NodeId self;
+  private @Nullable Runners runners;
   private long lastAdopted;
   private long routing;
   private boolean hasAdvanced;
@@ -86,9 +98,11 @@ public final class InputLog {
         roster.number(),
         lastAdopted);
     if (post == null) {
-      post = new Post(out, limits.pieceBytes());
+      post = new Post(out, limits.pieceBytes(), storage::ballot);
     }
     post.adopt(roster.number());
+    newest = roster;
+    this.self = self;
     List<Shard> held = roster.shards().stream().filter(shard -> shard.isLogHeldBy(self)).toList();
     Map<Integer, Long> terms = new TreeMap<>();
     held.forEach(shard -> terms.put(shard.id().number(), shard.term()));
@@ -96,17 +110,18 @@ public final class InputLog {
         held.stream().filter(shard -> shard.term() != storage.term(shard.id().number())).toList();
     storage.adopt(terms);
     roles.keySet().retainAll(terms.keySet());
-    for (Shard shard : renewed) {
-      beginTerm(shard, roster, self, post);
-    }
+    placed.clear();
+    held.forEach(shard -> placed.put(shard.id().number(), shard));
+    renewed.forEach(shard -> beginTerm(shard, roster));
     tails.values().removeIf(LogTail::isLost);
-    owners.clear();
-    Runners runners = Runners.of(roster);
+    runners = Runners.of(roster);
+    listLeaders();
+    // A takeover may be waiting for formers that this roster lets go. It cannot count the roster's
+    // new veterans in their place, since those may have reported before they were any.
     for (Shard shard : held) {
-      if (roles.get(shard.id().number()) instanceof Owner owner) {
-        owner.keepOnly(shard.logHolders());
-        owner.tellCommitsTo(runners.sparesOf(shard));
-        owners.add(owner);
+      if (roles.get(shard.id().number()) instanceof Leader leader
+          && leader.awaitsOthersThan(shard.logHolders())) {
+        beginRound(shard, storage.ballot(shard.id().number()).nextOf(self, shard));
       }
     }
     lastAdopted = roster.number();
@@ -115,21 +130,85 @@ public final class InputLog {
     out.advanced();
   }
 
-  private void beginTerm(Shard shard, Roster roster, NodeId self, Post current) {
+  /**
+   * Begins a later ballot of a wide log, which this node leads once {@link #leads} says so. It is
+   * safe at any moment, and needs neither a roster nor the last leader. Returns false, having done
+   * nothing, if this node is no replica of such a log.
+   */
+  public boolean takeOver(ShardId id) {
+    Shard shard = placed.get(id.number());
+    if (post == null
+        || shard == null
+        || !shard.active()
+        || shard.witnesses().quorum() == 0
+        || !shard.group().contains(self)) {
+      return false;
+    }
+    Ballot next = storage.ballot(id.number()).nextOf(requireNonNull(self), shard);
+    if (next.round() > Ballot.ROUND_MAX) {
+      return false;
+    }
+    beginRound(shard, next);
+    return true;
+  }
+
+  /** Whether this node may append to a shard's log, and read it by its cursor. */
+  public boolean leads(ShardId shard) {
+    return roles.get(shard.number()) instanceof Leader leader && leader.readable() > 0;
+  }
+
+  private void beginRound(Shard shard, Ballot ballot) {
+    if (leads(shard.id())) {
+      out.deposed(shard.id());
+    }
+    storage.promise(shard.id().number(), ballot);
+    roles.put(shard.id().number(), roleInBallot(shard));
+    listLeaders();
+    hasAdvanced = true;
+  }
+
+  private Role roleInBallot(Shard shard) {
+    int number = shard.id().number();
+    Runnable advanced = () -> hasAdvanced = true;
+    return storage.ballot(number).leaderIn(shard).equals(self)
+        ? new Leader(
+            shard,
+            requireNonNull(newest),
+            storage,
+            requireNonNull(post),
+            advanced,
+            () -> out.deposed(shard.id()))
+        : new LogFollower(
+            shard, storage, requireNonNull(post), advanced, () -> passedByTail(number));
+  }
+
+  private void listLeaders() {
+    leaders.clear();
+    for (Shard shard : placed.values()) {
+      if (roles.get(shard.id().number()) instanceof Leader leader) {
+        leader.keepOnly(shard.logHolders());
+        leader.tellCommitsTo(
+            Lists.concat(requireNonNull(runners).sparesOf(shard), List.of(shard.owner())));
+        leaders.add(leader);
+      }
+    }
+  }
+
+  private void beginTerm(Shard shard, Roster roster) {
     int number = shard.id().number();
     check(shard.term() > lastAdopted, "shard %d has been in term %d before", number, shard.term());
     Role last = roles.remove(number);
     storage.discardIfBefore(number, roster.histories().firstRoster());
-    Runnable advanced = () -> hasAdvanced = true;
-    if (shard.active() && shard.owner().equals(self)) {
-      Owner owner = new Owner(shard, roster, storage, current, advanced);
-      if (last instanceof Owner incumbent && roster.routing() == routing) {
-        owner.continueFrom(incumbent);
+    if (shard.active()) {
+      Role role = roleInBallot(shard);
+      roles.put(number, role);
+      if (last instanceof Leader incumbent && roster.routing() == routing) {
+        if (role instanceof Leader leader) {
+          leader.continueFrom(incumbent);
+        } else if (incumbent.readable() > 0) {
+          out.deposed(shard.id());
+        }
       }
-      roles.put(number, owner);
-    } else if (shard.active()) {
-      roles.put(
-          number, new LogFollower(shard, storage, current, advanced, () -> passedByTail(number)));
     } else if (shard.owner().equals(self) && shard.isWholeOnOwner()) {
       roles.put(number, new Custodian(number, storage));
     }
@@ -143,19 +222,23 @@ public final class InputLog {
     storage.suspend();
     post = null;
     roles.clear();
-    owners.clear();
+    leaders.clear();
     hasAdvanced = false;
   }
 
-  /** Whether every active shard that it owns is open. */
+  /** Whether every active shard that it leads is open. */
   public boolean isOpen() {
-    return post != null && owners.stream().allMatch(Owner::isLevel);
+    return post != null && leaders.stream().allMatch(Leader::isLevel);
   }
 
   /** Whether it has synced this term's opening record. As the owner, it has also committed it. */
   public boolean isLevel(ShardId shard) {
     Role role = roles.get(shard.number());
-    return role != null && role.isLevel();
+    // The roster takes this, from an owner, to mean that the term has opened.
+    return role != null
+        && role.isLevel()
+        && (role.committed() > 0
+            || !requireNonNull(placed.get(shard.number())).owner().equals(self));
   }
 
   /** A keeper that has synced only up to this index, though the others have more. */
@@ -166,7 +249,7 @@ public final class InputLog {
    * has yet to sync what the others have. It may hold up nothing.
    */
   public Optional<Laggard> laggard(ShardId shard) {
-    return roles.get(shard.number()) instanceof Owner owner ? owner.laggard() : Optional.empty();
+    return roles.get(shard.number()) instanceof Leader owner ? owner.laggard() : Optional.empty();
   }
 
   /** The highest epoch that the owner, or any copy that it heard, was trimmed through. */
@@ -225,16 +308,17 @@ public final class InputLog {
    */
   public Optional<LogTail> tail(ShardId shard) {
     int number = shard.number();
-    if (committedAsFollower(number) == 0) {
+    if (committedHere(number) == 0) {
       return Optional.empty();
     }
-    LogTail tail = new LogTail(storage, number, () -> committedAsFollower(number));
+    LogTail tail = new LogTail(storage, number, () -> committedHere(number));
     Optional.ofNullable(tails.put(number, tail)).ifPresent(LogTail::close);
     return Optional.of(tail);
   }
 
-  private long committedAsFollower(int shard) {
-    return roles.get(shard) instanceof LogFollower follower ? follower.committed() : 0;
+  private long committedHere(int shard) {
+    Role role = roles.get(shard);
+    return role == null ? 0 : role.committed();
   }
 
   private long passedByTail(int shard) {
@@ -284,11 +368,17 @@ public final class InputLog {
       return;
     }
     Post.Opened opened = Post.open(message);
-    for (Note note : opened.notes()) {
-      Role role = roles.get(note.shard());
-      // This is the fence, which keeps the owner of an old term from finishing another write.
-      if (role != null && opened.roster() >= storage.term(note.shard())) {
-        role.receive(from, note);
+    for (Post.Sent sent : opened.notes()) {
+      int shard = sent.note().shard();
+      Ballot own = storage.ballot(shard);
+      // This is the fence, which keeps the leader of an old ballot from finishing another write.
+      if (roles.containsKey(shard)
+          && opened.roster() >= own.term()
+          && sent.round() >= own.round()) {
+        if (sent.round() > own.round()) {
+          beginRound(requireNonNull(placed.get(shard)), new Ballot(own.term(), sent.round()));
+        }
+        requireNonNull(roles.get(shard)).receive(from, sent.note());
       }
     }
     announce();
@@ -296,8 +386,8 @@ public final class InputLog {
 
   /** Ends a turn: sends and syncs what has gathered. */
   public void flush() {
-    for (Owner owner : owners) {
-      owner.flush();
+    for (Leader leader : leaders) {
+      leader.flush();
     }
     storage.flush();
     if (post != null) {
@@ -321,8 +411,8 @@ public final class InputLog {
     return roles.get(shard.number()) instanceof Custodian custodian ? custodian : owner(shard);
   }
 
-  private Owner owner(ShardId shard) {
-    if (roles.get(shard.number()) instanceof Owner owner && owner.readable() > 0) {
+  private Leader owner(ShardId shard) {
+    if (roles.get(shard.number()) instanceof Leader owner && owner.readable() > 0) {
       return owner;
     }
     throw new IllegalStateException("shard " + shard.number() + " is not open on this node");

@@ -68,7 +68,7 @@ final class Lineage {
   /** Whether a committed record is here, or has been trimmed away. */
   boolean reaches(Mark committed) {
     return committed.index() < baseIndex()
-        ? committed.stamp() <= starts.getFirst().stamp()
+        ? Ballot.compareStamps(committed.stamp(), starts.getFirst().stamp()) <= 0
         : has(committed.stamp(), committed.index());
   }
 
@@ -77,7 +77,7 @@ final class Lineage {
     int mine = starts.size() - 1;
     int theirs = other.starts.size() - 1;
     while (mine >= 0 && theirs >= 0) {
-      int order = Long.compare(starts.get(mine).stamp(), other.starts.get(theirs).stamp());
+      int order = Ballot.compareStamps(starts.get(mine).stamp(), other.starts.get(theirs).stamp());
       if (order == 0) {
         return Math.min(endOf(mine), other.endOf(theirs));
       } else if (order > 0) {

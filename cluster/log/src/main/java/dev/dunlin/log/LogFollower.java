@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps a copy of a shard for its owner: reports it, lends it, trims it, and adds to it. A former
- * keeper is the same, but is sent no records.
+ * Keeps a copy of a shard for the leader of one ballot: reports it, lends it, trims it, and adds to
+ * it. A former keeper is the same, but is sent no records.
  */
 final class LogFollower implements Role {
-  private final NodeId owner;
+  private final NodeId leader;
   private final int shard;
   private final Storage storage;
   private final RecordIndex recordIndex;
@@ -29,14 +29,14 @@ final class LogFollower implements Role {
    */
   LogFollower(Shard shard, Storage storage, Post post, Runnable advanced, LongSupplier tailPassed) {
     this.tailPassed = tailPassed;
-    owner = shard.owner();
     this.shard = shard.id().number();
+    leader = storage.ballot(this.shard).leaderIn(shard);
     this.storage = storage;
     recordIndex = storage.recordIndex(this.shard);
     this.post = post;
     this.advanced = advanced;
     intake = new Intake(storage, this.shard);
-    post.send(owner, new Note.Report(this.shard, recordIndex.summary()));
+    post.send(leader, new Note.Report(this.shard, recordIndex.summary()));
   }
 
   @Override
@@ -44,16 +44,17 @@ final class LogFollower implements Role {
     return isLevel;
   }
 
-  /** The last record of this copy that is known to be committed, or 0. */
-  long committed() {
+  @Override
+  public long committed() {
     return Math.min(toldCommitted, intake.matched());
   }
 
   @Override
   public void receive(NodeId from, Note note) {
-    check(from.equals(owner), "node %d does not own shard %d", from.number(), shard);
+    check(from.equals(leader), "node %d does not lead shard %d", from.number(), shard);
     long committedBefore = committed();
     switch (note) {
+      case Note.Claim _ -> {}
       case Note.Committed word -> toldCommitted = Math.max(toldCommitted, word.index());
       case Note.Fetch fetch -> lend(fetch.first());
       case Note.Records records -> take(records.records());
@@ -79,7 +80,7 @@ final class LogFollower implements Role {
     // A repeated fetch may come after a trim.
     if (first > recordIndex.base().index()) {
       post.send(
-          owner, new Note.Records(shard, storage.readPiece(shard, first, recordIndex.last())));
+          leader, new Note.Records(shard, storage.readPiece(shard, first, recordIndex.last())));
     }
   }
 
@@ -92,7 +93,7 @@ final class LogFollower implements Role {
     storage.whenSynced(
         shard,
         () -> {
-          post.send(owner, new Note.Synced(shard, matched));
+          post.send(leader, new Note.Synced(shard, matched));
           recordIndex.release(Math.min(matched, tailPassed.getAsLong()));
           if (hasOpening && !isLevel) {
             isLevel = true;

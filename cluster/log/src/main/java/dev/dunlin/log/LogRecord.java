@@ -19,7 +19,7 @@ record LogRecord(Header header, byte[] payload) {
   static LogRecord joinOf(Header opening) {
     int checksum = Header.checksumOf(NO_PAYLOAD);
     return new LogRecord(
-        new Header(Kind.JOIN, opening.shard(), opening.stamp(), 0, 0, 0, 0, 0, checksum),
+        new Header(Kind.JOIN, opening.shard(), opening.term(), 0, 0, 0, 0, 0, checksum),
         NO_PAYLOAD);
   }
 

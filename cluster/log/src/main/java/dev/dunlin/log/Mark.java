@@ -4,8 +4,8 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 
 /**
- * Names a record. Its stamp is the number of the roster under which it was made. A shard has one
- * owner in each, so a mark names one record, and all the records before it.
+ * Names a record. Its stamp is that of the {@link Ballot} in which it was made. That has one
+ * leader, so a mark names one record, and all the records before it.
  */
 record Mark(long stamp, long index) implements Comparable<Mark> {
   /** Before the first record. */
@@ -19,16 +19,20 @@ record Mark(long stamp, long index) implements Comparable<Mark> {
     return out.writeLong(stamp).writeLong(index);
   }
 
+  long term() {
+    return Ballot.ofStamp(stamp).term();
+  }
+
   /** Of two tails, the more recent is the greater. */
   @Override
   public int compareTo(Mark other) {
     return stamp != other.stamp
-        ? Long.compare(stamp, other.stamp)
+        ? Ballot.compareStamps(stamp, other.stamp)
         : Long.compare(index, other.index);
   }
 
   @Override
   public String toString() {
-    return "record " + index + " of roster " + stamp;
+    return "record " + index + " of roster " + term();
   }
 }

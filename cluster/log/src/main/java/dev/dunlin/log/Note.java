@@ -9,10 +9,13 @@ import java.util.List;
 sealed interface Note {
   int shard();
 
-  /** Replica to owner, on adopting a roster: what I have. */
+  /** Leader to holder: I have taken over. Any note of a later round would say the same. */
+  record Claim(int shard) implements Note {}
+
+  /** Holder to leader, on learning of a ballot: what I have. I heed no earlier one from now on. */
   record Report(int shard, Summary summary) implements Note {}
 
-  /** Owner to replica: send a piece of your records, from this index. */
+  /** Leader to keeper: send a piece of your records, from this index. */
   record Fetch(int shard, long first) implements Note {}
 
   /** Consecutive records: the owner's, or the answer to a fetch. */
@@ -21,10 +24,10 @@ sealed interface Note {
   /** Replica to owner: I have synced your records up to this index. */
   record Synced(int shard, long index) implements Note {}
 
-  /** Owner to a replica that runs the shard: my records up to this index are committed. */
+  /** Leader to a replica that runs the shard: my records up to this index are committed. */
   record Committed(int shard, long index) implements Note {}
 
-  /** Owner to replica: my log starts after this base. */
+  /** Leader to keeper: my log starts after this base. */
   record Trim(int shard, Base base) implements Note {}
 
   static Note read(WireReader in) {
@@ -37,6 +40,7 @@ sealed interface Note {
       case 4 -> new Records(shard, in.readList(LogRecord::read));
       case 5 -> new Synced(shard, in.readLong());
       case 6 -> new Committed(shard, in.readLong());
+      case 7 -> new Claim(shard);
       default -> throw new MalformedException("unknown kind of log message " + code);
     };
   }
@@ -44,6 +48,7 @@ sealed interface Note {
   default void write(WireWriter out) {
     out.writeInt(shard());
     switch (this) {
+      case Claim _ -> out.writeByte(7);
       case Trim trim -> trim.base().write(out.writeByte(1));
       case Report report -> report.summary().write(out.writeByte(2));
       case Fetch fetch -> out.writeByte(3).writeLong(fetch.first());

@@ -3,26 +3,45 @@ package dev.dunlin.log;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /** Gathers notes, and sends each peer as few messages as their size allows. */
 final class Post {
   private final InputLog.Outbox out;
   private final int pieceBytes;
-  private final Map<NodeId, List<Note>> gathered = new TreeMap<>();
+  private final IntFunction<Ballot> ballotOf;
+  private final Map<NodeId, List<Sent>> gathered = new TreeMap<>();
 
   private long roster;
 
-  Post(InputLog.Outbox out, int pieceBytes) {
+  Post(InputLog.Outbox out, int pieceBytes, IntFunction<Ballot> ballotOf) {
+    this.ballotOf = ballotOf;
     this.out = out;
     this.pieceBytes = pieceBytes;
   }
 
   /** A message's notes, and the roster under which they were sent. */
-  record Opened(long roster, List<Note> notes) {}
+  record Opened(long roster, List<Sent> notes) {}
+
+  /** A note, and the round in which it was sent. */
+  record Sent(int round, Note note) {
+    static Sent read(WireReader in) {
+      int round = in.readInt();
+      if (round < 0 || round > Ballot.ROUND_MAX) {
+        throw new MalformedException("a log message has the round " + round);
+      }
+      return new Sent(round, Note.read(in));
+    }
+
+    void write(WireWriter out) {
+      note.write(out.writeInt(round));
+    }
+  }
 
   /** Notes from now on are sent under this roster. Earlier ones must not pass for its. */
   void adopt(long number) {
@@ -35,11 +54,13 @@ final class Post {
     if (version != Header.FORMAT_VERSION) {
       throw new MalformedException("a peer's log messages have format version " + version);
     }
-    return new Opened(message.readLong(), message.readList(Note::read));
+    return new Opened(message.readLong(), message.readList(Sent::read));
   }
 
   void send(NodeId to, Note note) {
-    gathered.computeIfAbsent(to, _ -> new ArrayList<>()).add(note);
+    gathered
+        .computeIfAbsent(to, _ -> new ArrayList<>())
+        .add(new Sent(ballotOf.apply(note.shard()).round(), note));
   }
 
   void sawClose(long epoch) {
@@ -55,21 +76,21 @@ final class Post {
     gathered.clear();
   }
 
-  private void transmit(NodeId to, List<Note> notes) {
+  private void transmit(NodeId to, List<Sent> notes) {
     out.send(
         to,
         message ->
             message
                 .writeByte(Header.FORMAT_VERSION)
                 .writeLong(roster)
-                .writeList(notes, Note::write));
+                .writeList(notes, Sent::write));
   }
 
-  private void sendInPieces(NodeId to, List<Note> notes) {
+  private void sendInPieces(NodeId to, List<Sent> notes) {
     int first = 0;
     long bytes = 0;
     for (int i = 0; i < notes.size(); i++) {
-      bytes += bytesOf(notes.get(i));
+      bytes += bytesOf(notes.get(i).note());
       if (bytes >= pieceBytes || i == notes.size() - 1) {
         transmit(to, notes.subList(first, i + 1));
         first = i + 1;

@@ -3,7 +3,7 @@ package dev.dunlin.log;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's log as its owner reads it. {@link InputLog} says what each call means. */
-sealed interface Reading permits Owner, Custodian {
+sealed interface Reading permits Leader, Custodian {
   long openEpoch();
 
   long lastInputEpoch();

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Brings an owner's own copy of a shard to the most recent tail. It hears enough holders, chooses,
+ * Brings a leader's own copy of a shard to the most recent tail. It hears enough holders, chooses,
  * and then fetches what it lacks a piece at a time.
  *
  * <p>A crash at any point does no harm. Only records that conflict with the chosen log are
@@ -18,13 +18,23 @@ final class Recovery {
   private final Survey survey;
   private final Storage storage;
   private final Post post;
+  private final Runnable chosen;
   private final Runnable done;
   private final Intake intake;
   private boolean isFetching;
   private boolean keepsBase;
 
-  Recovery(Shard shard, Survey survey, Storage storage, Post post, Runnable done) {
-    self = shard.owner();
+  /** {@code chosen} runs once the survey is over, and {@code done} once the tail is here. */
+  Recovery(
+      Shard shard,
+      NodeId self,
+      Survey survey,
+      Storage storage,
+      Post post,
+      Runnable chosen,
+      Runnable done) {
+    this.self = self;
+    this.chosen = chosen;
     this.shard = shard.id().number();
     this.survey = survey;
     this.storage = storage;
@@ -35,8 +45,8 @@ final class Recovery {
   }
 
   /** A holder that returns may have trimmed records which a cursor here has yet to give. */
-  void keepBase() {
-    keepsBase = true;
+  void keepBase(boolean isKept) {
+    keepsBase = isKept;
   }
 
   void hear(NodeId from, Summary summary) {
@@ -48,6 +58,7 @@ final class Recovery {
       post.log("the log of shard " + shard + " waits for another roster: " + objection.get());
       return;
     }
+    chosen.run();
     if (!keepsBase) {
       storage.moveBase(shard, survey.base());
     }

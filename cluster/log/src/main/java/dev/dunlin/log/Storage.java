@@ -21,7 +21,13 @@ final class Storage {
   private final SegmentFiles files;
   private final SegmentWriter writer;
   private final Optional<String> blindDamage;
-  private final Map<Integer, Long> terms = new HashMap<>();
+
+  /**
+   * The highest that this process has heard of, for each shard. It needs no sync: a restarted node
+   * acts only in a new term, whose ballots are all higher.
+   */
+  private final Map<Integer, Ballot> ballots = new HashMap<>();
+
   private boolean hasAdopted;
   private boolean isManifestDue;
 
@@ -44,18 +50,31 @@ final class Storage {
 
   /** The term in which this node holds a shard, or 0 if it does not. */
   long term(int shard) {
-    return terms.getOrDefault(shard, 0L);
+    return ballot(shard).term();
+  }
+
+  Ballot ballot(int shard) {
+    return ballots.getOrDefault(shard, Ballot.NONE);
+  }
+
+  /** Nothing that waited for a sync in an earlier ballot of the shard will run. */
+  void promise(int shard, Ballot later) {
+    ballots.put(shard, later);
   }
 
   /** Nothing that waited for a sync will run. What was added is still written. */
   void suspend() {
-    terms.clear();
+    ballots.clear();
   }
 
   /** Takes the term of each shard of which the roster calls this node a holder. */
   void adopt(Map<Integer, Long> held) {
-    terms.clear();
-    terms.putAll(held);
+    ballots.keySet().retainAll(held.keySet());
+    held.forEach((shard, term) -> {
+      if (term(shard) != term) {
+        promise(shard, new Ballot(term, 0));
+      }
+    });
     Set<Integer> shards = held.keySet();
     fork(shards.stream().map(ShardId::new).toList());
     if (!hasAdopted) {
@@ -133,9 +152,9 @@ final class Storage {
     // An owner opens only on the whole log. A record of an older term is part of a refill. The
     // first
     // of this term is the opening one, unless that was trimmed before a slow keeper got it.
-    if (header.stamp() == term(header.shard()) && recordIndex.joined() != header.stamp()) {
+    if (header.term() == term(header.shard()) && recordIndex.joined() != header.term()) {
       writer.add(LogRecord.joinOf(header));
-      recordIndex.noteJoined(header.stamp());
+      recordIndex.noteJoined(header.term());
       // Only a manifest can tell start-up that earlier damage has been made good.
       isManifestDue |= recordIndex.forgetDamage();
     }
@@ -154,13 +173,13 @@ final class Storage {
   }
 
   /**
-   * Runs {@code waiter} once all that has been done is synced, if the shard's term is still the
+   * Runs {@code waiter} once all that has been done is synced, if the shard's ballot is still the
    * same.
    */
   void whenSynced(int shard, Runnable waiter) {
-    long askedIn = term(shard);
+    Ballot askedIn = ballot(shard);
     writer.whenSynced(() -> {
-      if (term(shard) == askedIn) {
+      if (ballot(shard).equals(askedIn)) {
         waiter.run();
       }
     });

@@ -16,7 +16,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
- * What the holders of a shard's log have reported in one term, and what follows from it.
+ * What the holders of a shard's log have reported in one ballot, and what follows from it.
  *
  * <p>It ends once {@linkplain Shard#canRecoverFrom enough} have reported. One of those took part in
  * the last commit, and so has a tail of that term's stamp which reaches the record. A more recent
@@ -29,12 +29,16 @@ import java.util.TreeMap;
  */
 final class Survey {
   private final Shard shard;
+  private final Ballot ballot;
+  private final NodeId leader;
   private final List<NodeId> up = new ArrayList<>();
   private final Map<NodeId, Summary> heard = new TreeMap<>();
   private int downCount;
 
-  Survey(Shard shard, Roster roster) {
+  Survey(Shard shard, Roster roster, Ballot ballot) {
     this.shard = shard;
+    this.ballot = ballot;
+    leader = ballot.leaderIn(shard);
     for (NodeId holder : shard.witnesses().isWide() ? shard.logHolders() : shard.holders()) {
       Optional<Member> member = roster.member(holder);
       if (member.filter(Member::isUp).isPresent()) {
@@ -50,9 +54,13 @@ final class Survey {
     return !isOver() && up.contains(from) && heard.putIfAbsent(from, summary) == null && isOver();
   }
 
+  boolean awaitsOthersThan(List<NodeId> holders) {
+    return !isOver() && !holders.containsAll(up);
+  }
+
   private boolean isOver() {
     return shard.witnesses().isWide()
-        ? heard.containsKey(shard.owner()) && shard.canRecoverFrom(heard::containsKey)
+        ? heard.containsKey(leader) && shard.canRecoverFrom(heard::containsKey)
         : heard.size() == up.size();
   }
 
@@ -61,9 +69,9 @@ final class Survey {
     return up.stream().filter(heard::containsKey).toList();
   }
 
-  /** Who has the most recent tail. The owner wins a tie. */
+  /** Who has the most recent tail. The leader wins a tie. */
   NodeId source() {
-    NodeId best = shard.owner();
+    NodeId best = leader;
     for (NodeId holder : reporters()) {
       if (lineageOf(holder).tail().compareTo(lineageOf(best).tail()) > 0) {
         best = holder;
@@ -93,7 +101,7 @@ final class Survey {
   /** Why going on might drop an acknowledged record in silence, if it might. */
   Optional<String> objection() {
     String most = "node " + source().number() + " has the most recent copy, and it ";
-    if (tail().stamp() >= shard.term()) {
+    if (Ballot.ofStamp(tail().stamp()).compareTo(ballot) >= 0) {
       return Optional.of(most + "is from the future: it ends at " + tail());
     }
     return (shard.witnesses().isWide() ? quorumsDamage() : replicasFaults())
@@ -151,7 +159,7 @@ final class Survey {
     // A disk that began empty may have been emptied, and then it has forgotten what it joined.
     long emptyCount = heard.values().stream().filter(Summary::beganEmpty).count();
     boolean mayHaveMissed =
-        heard.values().stream().anyMatch(other -> other.committed().stamp() > joined)
+        heard.values().stream().anyMatch(other -> other.committed().term() > joined)
             || (damagedCount > 0 && damagedCount + downCount >= shard.group().size())
             || (downCount > 0 && emptyCount + damagedCount + downCount >= shard.group().size());
     return mayHaveMissed && !shard.complete().contains(holder)

@@ -47,6 +47,30 @@ class CrashTest {
   }
 
   @Test
+  void allThatAnyLeaderGaveSurvivesTakeovers() {
+    long takeovers = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + WIDE_SEEDS; seed++) {
+      takeovers += runWithTakeovers(seed);
+    }
+    assertThat(takeovers).isGreaterThan(WIDE_SEEDS * 10L);
+  }
+
+  /** Returns how often a leader was deposed. */
+  private static int runWithTakeovers(long seed) {
+    Run run = new Run(seed, true);
+    run.takeoverChance = 0.01;
+    try {
+      run.run();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError("seed " + seed, e);
+    }
+    return run.group.nodes.stream()
+        .flatMap(node -> node.depositions.values().stream())
+        .mapToInt(count -> count)
+        .sum();
+  }
+
+  @Test
   void seedsThatOnceFailedPass() {
     for (long seed : List.of(4_693L, 14_210L, 19_644L)) {
       assertThat(run(seed, false)).isPositive();
@@ -66,6 +90,10 @@ class CrashTest {
     private final Random random;
     private final RosterSource rosters;
     private final boolean isWide;
+
+    /** For each step of work, that some replica takes some log over. */
+    private double takeoverChance;
+
     private final List<ShardModel> shards = new ArrayList<>();
     private final Map<NodeId, List<Map<String, byte[]>>> backups = new HashMap<>();
 
@@ -128,6 +156,12 @@ class CrashTest {
         if (!group.step() || random.nextInt(3) == 0) {
           ShardModel shard = pick(shards);
           group.nodes.forEach(shard::use);
+        }
+        if (takeoverChance > 0 && random.nextDouble() < takeoverChance) {
+          Shard shard = pick(rosters.last().shards());
+          TestGroup.Node replica = group.node(pick(shard.group()));
+          replica.log.takeOver(shard.id());
+          replica.log.flush();
         }
       }
     }
@@ -201,7 +235,7 @@ class CrashTest {
       assertThat(group.lines).isEmpty();
       for (Shard shard : roster.shards()) {
         ShardModel model = shards.get(roster.shards().indexOf(shard));
-        TestGroup.Node owner = group.node(shard.owner());
+        TestGroup.Node owner = leaderOf(shard);
         for (int i = random.nextInt(10); i > 0; i--) {
           model.use(owner);
         }
@@ -214,11 +248,19 @@ class CrashTest {
       return roster;
     }
 
+    /** With nothing in flight, there is just one. */
+    private TestGroup.Node leaderOf(Shard shard) {
+      List<TestGroup.Node> leaders =
+          group.nodes.stream().filter(node -> node.log.leads(shard.id())).toList();
+      assertThat(leaders).hasSize(1);
+      return leaders.getFirst();
+    }
+
     /** Once all is trimmed, only the segment being written is left, on formers too. */
     private void requireDisksEmptied() {
       List<Shard> placed = requireAllGiven().shards();
       for (Shard shard : placed) {
-        shards.get(placed.indexOf(shard)).closeAndTrimAll(group.node(shard.owner()));
+        shards.get(placed.indexOf(shard)).closeAndTrimAll(leaderOf(shard));
       }
       group.nodes.forEach(TestGroup.Node::discardWhatHasLeft);
       group.settle();

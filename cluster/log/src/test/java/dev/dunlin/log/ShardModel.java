@@ -15,7 +15,10 @@ import java.util.function.Predicate;
 
 /** Uses one shard's log as the engine would, through any owner, and checks all that it gives. */
 final class ShardModel {
-  /** The shard as one owner has it under one routing term. */
+  /** It names one unbroken time in which a node leads. */
+  private record Turn(long routing, NodeId node, int depositions) {}
+
+  /** The shard as one leader has it in one turn. */
   private static final class Tenure {
     final List<String> appended = new ArrayList<>();
     int position;
@@ -29,7 +32,7 @@ final class ShardModel {
   private final List<Integer> closes = new ArrayList<>(List.of(0));
 
   private final Map<Long, Integer> givenBeforeRoster = new HashMap<>();
-  private final Map<Long, Tenure> tenures = new HashMap<>();
+  private final Map<Turn, Tenure> tenures = new HashMap<>();
   private final Map<Long, List<Shard>> groupsByRouting = new HashMap<>();
   private long trimAsked;
   private int payloads;
@@ -48,11 +51,9 @@ final class ShardModel {
     groupsByRouting.computeIfAbsent(roster.routing(), _ -> new ArrayList<>()).add(shardIn(roster));
   }
 
-  /** Does something, if this node thinks that it owns the shard and has opened it. */
+  /** Does something, if this node thinks that it leads the shard and has opened it. */
   void use(TestGroup.Node node) {
-    if (!node.isSeated()
-        || !shardAt(node).owner().equals(node.id)
-        || !(node.log.isLevel(id) || isIncumbent(node))) {
+    if (!node.isSeated() || !node.log.leads(id)) {
       return;
     }
     Tenure tenure = tenure(node);
@@ -101,12 +102,12 @@ final class ShardModel {
 
   private Tenure tenure(TestGroup.Node node) {
     return tenures.computeIfAbsent(
-        node.roster.routing(),
-        number -> {
+        turnOf(node),
+        turn -> {
           long trimmed = node.log.trimmedThrough(id);
           assertThat(trimmed).isLessThanOrEqualTo(trimAsked);
           int first = closes.get((int) trimmed);
-          int last = Math.max(first, givenBeforeRoster.get(number));
+          int last = Math.max(first, givenBeforeRoster.get(turn.routing()));
           Tenure tenure = new Tenure();
           tenure.position =
               group.random.nextBoolean() ? first : group.random.nextInt(first, last + 1);
@@ -146,18 +147,11 @@ final class ShardModel {
         });
   }
 
-  private Shard shardAt(TestGroup.Node node) {
-    return shardIn(node.roster);
-  }
-
   private Shard shardIn(Roster roster) {
     return roster.shards().stream().filter(shard -> shard.id().equals(id)).findAny().orElseThrow();
   }
 
-  /**
-   * It has used the log under this routing term, so it may go on while a new follower is filled.
-   */
-  private boolean isIncumbent(TestGroup.Node node) {
-    return tenures.containsKey(node.roster.routing());
+  private Turn turnOf(TestGroup.Node node) {
+    return new Turn(node.roster.routing(), node.id, node.depositions.getOrDefault(id, 0));
   }
 }

@@ -14,8 +14,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -50,6 +52,7 @@ final class TestGroup {
 
     private boolean isStalled;
     long unreadBytes;
+    final Map<ShardId, Integer> depositions = new HashMap<>();
 
     Node(NodeId id) {
       this.id = id;
@@ -141,6 +144,11 @@ final class TestGroup {
       for (int copies = random.nextInt(8) == 0 ? 2 : 1; copies > 0; copies--) {
         network.add(() -> node(to).receive(id, number, bytes));
       }
+    }
+
+    @Override
+    public void deposed(ShardId shard) {
+      depositions.merge(shard, 1, Integer::sum);
     }
 
     @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Terms;
 import dev.dunlin.overlay.Witnesses;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -145,6 +146,78 @@ class WideLogTest {
     group.settle();
     node(1).log.seek(ID, 0, 0);
     assertThat(TestGroup.drain(node(1).log, ID, 10)).containsExactly("1:first");
+  }
+
+  @Test
+  void aReplicaTakesOverFromAStalledOwnerWithNoRoster() {
+    stall(1, 2, 3);
+    save("committed");
+    assertThat(drain()).containsExactly("1:committed");
+    stall(0);
+    save("late");
+    owner.closeEpoch(ID);
+    wake(1);
+
+    takeOver(1);
+    save("instead");
+    owner.closeEpoch(ID);
+    group.settle();
+    assertThat(drain()).containsExactly("1:committed", "1:instead", "1 closed");
+
+    wake(0);
+    assertThat(node(0).log.leads(ID)).isFalse();
+    assertThat(node(0).depositions).containsEntry(ID, 1);
+    takeOver(0);
+    assertThat(drain()).containsExactly("1:committed", "1:instead", "1 closed");
+  }
+
+  @Test
+  void anOwnerThatNeverHeardOfATakeoverLearnsOfItInItsNextTerm() {
+    stall(0);
+    takeOver(1);
+    owner.closeEpoch(ID);
+    group.settle();
+    loseWhatIsUnread(0);
+
+    owner = node(0).log;
+    Roster before = node(0).roster;
+    Roster next =
+        group.roster(before.shards(), Set.of(), List.of(new Terms.Loss(node(0).id, node(1).id)));
+    assertThat(next.routing()).isEqualTo(before.routing());
+    group.nodes.forEach(node -> node.learn(next));
+    save("meant for epoch 1");
+
+    assertThat(node(0).depositions).containsEntry(ID, 1);
+    owner.seek(ID, 0, 0);
+    assertThat(drain()).containsExactly("1 closed");
+  }
+
+  @Test
+  void ofTwoThatTakeOverAtOnceOneLeads() {
+    node(1).log.takeOver(ID);
+    node(2).log.takeOver(ID);
+    group.settle();
+    assertThat(group.nodes).filteredOn(node -> node.log.leads(ID)).containsExactly(node(2));
+    assertThat(node(3).log.takeOver(ID)).isFalse();
+  }
+
+  @Test
+  void aRunnersTailGoesOnThroughTakeoversByItselfAndByOthers() {
+    group.hasSpares = true;
+    beginTerm(0, ALL);
+    LogTail tail = node(1).log.tail(ID).orElseThrow();
+    for (int leader : List.of(1, 2, 0)) {
+      takeOver(leader);
+      save("by " + leader);
+      assertThat(TestGroup.textOf(tail.next())).isEqualTo("1:by " + leader);
+    }
+  }
+
+  private void takeOver(int replica) {
+    owner = node(replica).log;
+    assertThat(owner.takeOver(ID)).isTrue();
+    group.settle();
+    owner.seek(ID, 0, 0);
   }
 
   private Roster roster(int ownerNumber, List<Integer> veterans) {

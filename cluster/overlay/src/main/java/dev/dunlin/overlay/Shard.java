@@ -150,11 +150,11 @@ public record Shard(
   }
 
   /**
-   * Whether the owner's own copy has every committed record. In a wide log that takes an owner
-   * which has opened it: each later commit then needed its sync.
+   * Whether the owner's own copy has every committed record. In a wide log another replica may have
+   * taken over, unknown to the owner and to the roster.
    */
   public boolean isWholeOnOwner() {
-    return complete.contains(owner()) && !witnesses.awaitOpening();
+    return complete.contains(owner()) && !witnesses.isWide();
   }
 
   public Shard with(Witnesses others) {

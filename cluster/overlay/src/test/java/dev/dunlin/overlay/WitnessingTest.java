@@ -91,13 +91,13 @@ class WitnessingTest {
   }
 
   @Test
-  void withFourKeepersGoneAShardWaitsForAllAndItsOwnerStillAnswersStaleReads() {
+  void withFourKeepersGoneAShardWaitsForAll() {
     Roster whole = founded(19, 19, 1);
     List<NodeId> lost = whole.shards().getFirst().witnesses().nodes();
 
     Roster after = next(whole, Set.copyOf(lost), List.of());
     assertThat(after.shards().getFirst().active()).isFalse();
-    assertThat(after.isReadable()).isTrue();
+    assertThat(after.isReadable()).isFalse();
     assertThat(after.awaitedBy(after.shards().getFirst())).extracting(Member::id).containsAll(lost);
     assertThat(remove(after, lost.getFirst(), false).member(lost.getFirst())).isPresent();
     assertThat(remove(after, lost.getFirst(), true).histories().isPending()).isTrue();
@@ -120,7 +120,7 @@ class WitnessingTest {
   }
 
   @Test
-  void salvageNeedsTheOwnerOrFourKeepers() {
+  void salvageNeedsFourKeepers() {
     Roster whole = founded(9, 9, 1);
     NodeId[] owners = whole.shards().stream().map(Shard::owner).toArray(NodeId[]::new);
     NodeId[] standbys =
@@ -131,7 +131,8 @@ class WitnessingTest {
             .filter(node -> !List.of(owners).contains(node))
             .toArray(NodeId[]::new);
 
-    assertThat(Placement.salvage(whole, false, owners).members()).hasSize(3);
+    assertThatThrownBy(() -> Placement.salvage(whole, false, owners))
+        .hasMessageContaining("may lack the last writes");
     assertThat(Placement.salvage(whole, false, others).members()).hasSize(6);
     assertThatThrownBy(() -> Placement.salvage(whole, false, standbys))
         .hasMessageContaining("may lack the last writes");

@@ -27,11 +27,16 @@ import org.jspecify.annotations.Nullable;
  * <p>The opening record gives the recovered tail this term's stamp. Without it, a tail that had
  * lost could come back, outrank what a cursor has given since, and replace it.
  *
+ * <p>A leader of a later round goes through the same phases, after it has told the holders. Their
+ * reports fence every earlier ballot, just as those of a new term do. So a takeover is safe at any
+ * moment, and a false alarm costs only its two round trips.
+ *
  * <p>An owner whose shard gets a new keeper goes through these phases again, as the
- * <em>incumbent</em>. Nobody else has written, so its own tail wins and nothing is taken back. Its
- * user notices only a wait: appends are kept until it is open, and the cursor goes on.
+ * <em>incumbent</em>. If nobody else has written, its own tail wins and nothing is taken back. Its
+ * user notices only a wait: appends are kept until it is open, and the cursor goes on. If another
+ * tail wins, a replica took over unknown to it, and it starts afresh.
  */
-final class Owner implements Role, Reading {
+final class Leader implements Role, Reading {
   @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared.
   private record Append(Kind kind, byte[] payload) {}
 
@@ -40,6 +45,12 @@ final class Owner implements Role, Reading {
   private final RecordIndex recordIndex;
   private final Post post;
   private final Runnable advanced;
+  private final Runnable deposed;
+  private final NodeId self;
+
+  /** Its own place among the keepers. */
+  private final int place;
+
   private final Survey survey;
   private final Recovery recovery;
   private final Quorum quorum;
@@ -69,42 +80,77 @@ final class Owner implements Role, Reading {
   /** The followers that run the shard, and so hear of each commit at once. */
   private List<NodeId> spares = List.of();
 
-  Owner(Shard shard, Roster roster, Storage storage, Post post, Runnable advanced) {
+  Leader(
+      Shard shard, Roster roster, Storage storage, Post post, Runnable advanced, Runnable deposed) {
+    this.deposed = deposed;
 
     this.shard = shard.id().number();
     this.storage = storage;
     recordIndex = storage.recordIndex(this.shard);
     this.post = post;
     this.advanced = advanced;
-    survey = new Survey(shard, roster);
-    recovery = new Recovery(shard, survey, storage, post, this::open);
+    Ballot ballot = storage.ballot(this.shard);
+    self = ballot.leaderIn(shard);
+    survey = new Survey(shard, roster, ballot);
+    recovery = new Recovery(shard, self, survey, storage, post, this::checkIncumbency, this::open);
     quorum = new Quorum(shard, roster);
     List<NodeId> keepers = shard.keepers();
-    for (int keeper = 1; keeper < keepers.size(); keeper++) {
-      followers.add(
-          new Progress(keepers.get(keeper), quorum.needs(keeper), this.shard, storage, post));
+    place = keepers.indexOf(self);
+    for (int keeper = 0; keeper < keepers.size(); keeper++) {
+      if (keeper != place) {
+        followers.add(
+            new Progress(keepers.get(keeper), quorum.needs(keeper), this.shard, storage, post));
+      }
     }
     shard.logHolders().stream()
-        .skip(1)
+        .filter(node -> !node.equals(self))
         .filter(node -> roster.member(node).filter(Member::isUp).isPresent())
         .forEach(mates::add);
+    // The roster itself tells the holders of round 0.
+    if (ballot.round() > 0) {
+      mates.forEach(holder -> post.send(holder, new Note.Claim(this.shard)));
+    }
   }
 
-  /** Goes on from this node's last term as the owner. Nobody else has owned the shard since. */
-  void continueFrom(Owner last) {
+  /** Goes on from this node's last ballot. Nobody else has owned the shard since. */
+  void continueFrom(Leader last) {
     committedBefore = last.readable();
     cursor = last.cursor;
     deferred.addAll(last.deferred);
     deferredCloses = last.deferredCloses;
     trimWanted = last.trimWanted;
-    if (committedBefore > 0) {
-      recovery.keepBase();
+    recovery.keepBase(committedBefore > 0);
+  }
+
+  /** What it has kept was meant to follow its own tail. */
+  private void checkIncumbency() {
+    if (committedBefore > 0 && !survey.source().equals(self)) {
+      check(
+          Ballot.ofStamp(survey.tail().stamp()).round() > 0,
+          "node %d has written to shard %d, which this one never ceased to lead",
+          survey.source().number(),
+          shard);
+      committedBefore = 0;
+      cursor = null;
+      deferred.clear();
+      deferredCloses = 0;
+      recovery.keepBase(false);
+      deposed.run();
     }
+  }
+
+  @Override
+  public long committed() {
+    return readable();
   }
 
   /** Formers may be let go within a term. */
   void keepOnly(List<NodeId> holders) {
     mates.retainAll(holders);
+  }
+
+  boolean awaitsOthersThan(List<NodeId> holders) {
+    return survey.awaitsOthersThan(holders);
   }
 
   void tellCommitsTo(List<NodeId> followers) {
@@ -196,7 +242,7 @@ final class Owner implements Role, Reading {
       case Note.Report report -> hear(from, report.summary());
       case Note.Records fetched -> recovery.take(fetched.records());
       case Note.Synced word -> acknowledge(from, word.index());
-      case Note.Fetch _, Note.Trim _, Note.Committed _ ->
+      case Note.Claim _, Note.Fetch _, Note.Trim _, Note.Committed _ ->
           throw new IllegalStateException("a note for a replica came to an owner");
     }
   }
@@ -206,11 +252,7 @@ final class Owner implements Role, Reading {
   }
 
   private void open() {
-    check(
-        committedBefore == 0 || !mates.contains(survey.source()),
-        "node %d has written to shard %d, which this one never ceased to own",
-        survey.source().number(),
-        shard);
+
     add(Kind.OPEN, LogRecord.NO_PAYLOAD);
     opening = recordIndex.last();
     awaitSync();
@@ -264,7 +306,7 @@ final class Owner implements Role, Reading {
         new Header(
             kind,
             shard,
-            storage.term(shard),
+            storage.ballot(shard).stamp(),
             recordIndex.stampAt(last),
             last + 1,
             recordIndex.openEpoch(),
@@ -286,16 +328,21 @@ final class Owner implements Role, Reading {
 
   /**
    * A record before the opening one has an older stamp, so a rival tail could outrank it even once
-   * a quorum has it. It is committed only with the opening record. And the owner's own sync is
-   * always among the quorum's, so that an owner which has opened the log has every commit on disk.
+   * a quorum has it. It is committed only with the opening record. And the leader's own sync is
+   * always among the quorum's, since its cursor lets go of records that it may have to send again.
    */
   private void commit() {
     long[] everyone = new long[1 + followers.size()];
-    Arrays.setAll(everyone, keeper -> keeper == 0 ? synced : followers.get(keeper - 1).synced());
+    Arrays.setAll(
+        everyone,
+        keeper ->
+            keeper == place
+                ? synced
+                : followers.get(keeper < place ? keeper : keeper - 1).synced());
     long reached = Math.min(synced, quorum.committed(everyone));
     if (reached > committed && reached >= opening) {
       committed = reached;
-      recordIndex.noteCommitted(new Mark(storage.term(shard), committed));
+      recordIndex.noteCommitted(new Mark(storage.ballot(shard).stamp(), committed));
       followers.forEach(this::tellCommitted);
       doDeferred();
       advanced.run();
