@@ -1,25 +1,22 @@
 package dev.dunlin.log;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.NodeId;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The owner of a shard that is not active, whose copy is {@linkplain
- * dev.dunlin.overlay.Shard#isWholeOnOwner whole}. It only reads. The copy has every committed
- * record and perhaps some more, so the reader must know where to stop.
+ * The owner of a shard that is not active. It only reads, as far as {@link #readable} says.
+ *
+ * <p>In a narrow log its copy has every committed record and perhaps some more, so the reader must
+ * know where to stop. In a wide log another replica may have led, and put other records in place of
+ * this copy's last ones. So there it reads only what it knows to be committed, which is all unless
+ * the shard stopped during such a takeover.
  */
-final class Custodian implements Role, Reading {
-  private final int shard;
-  private final Storage storage;
+final class Custodian implements Role {
   private final RecordIndex recordIndex;
-  private @Nullable Cursor cursor;
+  private final boolean isWide;
 
-  Custodian(int shard, Storage storage) {
-    this.shard = shard;
-    this.storage = storage;
-    recordIndex = storage.recordIndex(shard);
+  Custodian(RecordIndex recordIndex, boolean isWide) {
+    this.recordIndex = recordIndex;
+    this.isWide = isWide;
   }
 
   @Override
@@ -32,38 +29,7 @@ final class Custodian implements Role, Reading {
     throw new IllegalStateException("a note came for a shard that is not active");
   }
 
-  @Override
-  public long openEpoch() {
-    return recordIndex.openEpoch();
-  }
-
-  @Override
-  public long lastInputEpoch() {
-    return recordIndex.lastInputEpoch();
-  }
-
-  @Override
-  public long trimmedThrough() {
-    return recordIndex.base().epoch();
-  }
-
-  @Override
-  public long readable() {
-    return recordIndex.last();
-  }
-
-  @Override
-  public void seek(long afterEpoch, int inputsSkipped) {
-    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, recordIndex.last(), true);
-  }
-
-  @Override
-  public @Nullable Entry peek() {
-    return requireNonNull(cursor).peek(recordIndex.last());
-  }
-
-  @Override
-  public void pop() {
-    requireNonNull(cursor).pop(recordIndex.last());
+  long readable() {
+    return isWide ? recordIndex.readable() : recordIndex.last();
   }
 }

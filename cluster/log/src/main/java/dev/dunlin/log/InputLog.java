@@ -51,8 +51,8 @@ public final class InputLog {
     default void sawClose(long epoch) {}
 
     /**
-     * Another replica has taken over a log that this node had opened. Its cursor is gone, and its
-     * appends that were not committed may or may not be. It must not call back into the log.
+     * Another replica has taken over a log that this node had opened. Its appends that were not
+     * committed may or may not be. It must not call back into the log.
      */
     default void deposed(ShardId shard) {}
 
@@ -66,7 +66,12 @@ public final class InputLog {
   private final Map<Integer, Role> roles = new HashMap<>();
   private final List<Leader> leaders = new ArrayList<>();
   private final Map<Integer, Shard> placed = new TreeMap<>();
-  private final Map<Integer, LogTail> tails = new HashMap<>();
+
+  /**
+   * For each shard that it runs, the reader that feeds the shard. Records stay in memory for it.
+   */
+  private final Map<Integer, LogTail> cursors = new HashMap<>();
+
   private @Nullable Post post;
   private @Nullable Roster newest;
   private @Nullable NodeId self;
@@ -113,7 +118,7 @@ public final class InputLog {
     placed.clear();
     held.forEach(shard -> placed.put(shard.id().number(), shard));
     renewed.forEach(shard -> beginTerm(shard, roster));
-    tails.values().removeIf(LogTail::isLost);
+    cursors.values().removeIf(LogTail::isLost);
     runners = Runners.of(roster);
     listLeaders();
     // A takeover may be waiting for formers that this roster lets go. It cannot count the roster's
@@ -152,9 +157,9 @@ public final class InputLog {
     return true;
   }
 
-  /** Whether this node may append to a shard's log, and read it by its cursor. */
+  /** Whether this node may append to a shard's log. */
   public boolean leads(ShardId shard) {
-    return roles.get(shard.number()) instanceof Leader leader && leader.readable() > 0;
+    return roles.get(shard.number()) instanceof Leader leader && leader.committed() > 0;
   }
 
   private void beginRound(Shard shard, Ballot ballot) {
@@ -177,9 +182,10 @@ public final class InputLog {
             storage,
             requireNonNull(post),
             advanced,
-            () -> out.deposed(shard.id()))
+            () -> out.deposed(shard.id()),
+            () -> passedByCursor(number))
         : new LogFollower(
-            shard, storage, requireNonNull(post), advanced, () -> passedByTail(number));
+            shard, storage, requireNonNull(post), advanced, () -> passedByCursor(number));
   }
 
   private void listLeaders() {
@@ -205,12 +211,12 @@ public final class InputLog {
       if (last instanceof Leader incumbent && roster.routing() == routing) {
         if (role instanceof Leader leader) {
           leader.continueFrom(incumbent);
-        } else if (incumbent.readable() > 0) {
+        } else if (incumbent.committed() > 0) {
           out.deposed(shard.id());
         }
       }
-    } else if (shard.owner().equals(self) && shard.isWholeOnOwner()) {
-      roles.put(number, new Custodian(number, storage));
+    } else if (shard.owner().equals(self) && shard.isReadableOnOwner()) {
+      roles.put(number, new Custodian(storage.recordIndex(number), shard.witnesses().isWide()));
     }
   }
 
@@ -254,17 +260,21 @@ public final class InputLog {
 
   /** The highest epoch that the owner, or any copy that it heard, was trimmed through. */
   public long trimmedThrough(ShardId shard) {
-    return reading(shard).trimmedThrough();
+    return copyOf(shard).base().epoch();
   }
 
-  /** The epoch that an append would land in, from 1. */
+  /**
+   * The epoch that an append would land in, from 1. Unless this node {@link #leads}, that is only
+   * where its own copy ends, and the log may be before that or past it.
+   */
   public long openEpoch(ShardId shard) {
-    return reading(shard).openEpoch();
+    return copyOf(shard).openEpoch()
+        + (roles.get(shard.number()) instanceof Leader leader ? leader.deferredCloses() : 0);
   }
 
   /** The last epoch in which it has logged an input, or else {@link #trimmedThrough}. */
   public long lastInputEpoch(ShardId shard) {
-    return reading(shard).lastInputEpoch();
+    return copyOf(shard).lastInputEpoch();
   }
 
   /** Nobody may change {@code payload} afterwards. */
@@ -281,53 +291,80 @@ public final class InputLog {
    * before {@link #peek}. The epoch is no earlier than {@link #trimmedThrough}.
    */
   public void seek(ShardId shard, long afterEpoch, int inputsSkipped) {
-    reading(shard).seek(afterEpoch, inputsSkipped);
+    LogTail cursor = lookAhead(shard, afterEpoch);
+    cursor.skipInputs(inputsSkipped);
+    cursors.put(shard.number(), cursor);
   }
 
   /**
-   * The shard's next entry, if it is committed. Of a shard that is not active, the next in this
-   * node's whole copy, which may not be committed.
+   * The shard's next entry, if it is committed. Of a narrow log that is not active, the next in
+   * this node's whole copy, which may not be committed.
    *
    * @throws UnusableLogException if it has gone bad on this disk. A restart repairs that
    */
   public @Nullable Entry peek(ShardId shard) {
-    return reading(shard).peek();
-  }
-
-  /** A second reader, from after an epoch's close. It lasts as long as the routing term. */
-  public Lookahead lookAhead(ShardId shard, long afterEpoch) {
-    return new Lookahead(
-        new Cursor(storage, shard.number(), afterEpoch, 0, reading(shard).readable(), false),
-        () -> reading(shard).readable());
-  }
-
-  /**
-   * Reads a shard that this node runs as a {@linkplain Runners spare}, from after the last close
-   * that it knows to be committed. Empty until the owner has told it of a commit. It ends any
-   * earlier tail of the shard.
-   */
-  public Optional<LogTail> tail(ShardId shard) {
-    int number = shard.number();
-    if (committedHere(number) == 0) {
-      return Optional.empty();
-    }
-    LogTail tail = new LogTail(storage, number, () -> committedHere(number));
-    Optional.ofNullable(tails.put(number, tail)).ifPresent(LogTail::close);
-    return Optional.of(tail);
-  }
-
-  private long committedHere(int shard) {
-    Role role = roles.get(shard);
-    return role == null ? 0 : role.committed();
-  }
-
-  private long passedByTail(int shard) {
-    LogTail tail = tails.get(shard);
-    return tail == null ? Long.MAX_VALUE : tail.passed();
+    return cursorOf(shard).peek();
   }
 
   public void pop(ShardId shard) {
-    reading(shard).pop();
+    LogTail cursor = cursorOf(shard);
+    check(cursor.next() != null, "the cursor has nothing to pop");
+    copyOf(shard).release(cursor.passed());
+  }
+
+  /**
+   * A second reader, from after an epoch's close, which must be committed. It holds nothing back.
+   */
+  public LogTail lookAhead(ShardId shard, long afterEpoch) {
+    LogTail tail = lookAheadUpTo(shard, afterEpoch);
+    check(
+        tail.after() == afterEpoch,
+        "the log of shard %d has no close of epoch %d",
+        shard.number(),
+        afterEpoch);
+    return tail;
+  }
+
+  /** The same from as near to that close as this copy allows. */
+  public LogTail lookAheadUpTo(ShardId shard, long afterEpochMax) {
+    int number = shard.number();
+    RecordIndex copy = copyOf(shard);
+    return new LogTail(
+        storage,
+        number,
+        afterEpochMax,
+        () ->
+            roles.get(number) instanceof Custodian custodian
+                ? custodian.readable()
+                : copy.readable());
+  }
+
+  /**
+   * The cursor of a shard that this node runs as a {@linkplain Runners spare}, from after the last
+   * close that it knows to be committed. Empty until it has been told of a commit. It ends any
+   * earlier cursor of the shard.
+   */
+  public Optional<LogTail> tail(ShardId shard) {
+    Role role = roles.get(shard.number());
+    if (role == null || role.committed() == 0) {
+      return Optional.empty();
+    }
+    LogTail tail = lookAheadUpTo(shard, Long.MAX_VALUE);
+    Optional.ofNullable(cursors.put(shard.number(), tail)).ifPresent(LogTail::close);
+    return Optional.of(tail);
+  }
+
+  private LogTail cursorOf(ShardId shard) {
+    LogTail cursor = cursors.get(shard.number());
+    if (cursor == null || cursor.isLost()) {
+      throw new IllegalStateException("shard " + shard.number() + " has no cursor here");
+    }
+    return cursor;
+  }
+
+  private long passedByCursor(int shard) {
+    LogTail cursor = cursors.get(shard);
+    return cursor == null ? Long.MAX_VALUE : cursor.passed();
   }
 
   /**
@@ -407,12 +444,15 @@ public final class InputLog {
     }
   }
 
-  private Reading reading(ShardId shard) {
-    return roles.get(shard.number()) instanceof Custodian custodian ? custodian : owner(shard);
+  private RecordIndex copyOf(ShardId shard) {
+    if (!roles.containsKey(shard.number())) {
+      throw new IllegalStateException("shard " + shard.number() + " is not open on this node");
+    }
+    return storage.recordIndex(shard.number());
   }
 
   private Leader owner(ShardId shard) {
-    if (roles.get(shard.number()) instanceof Leader owner && owner.readable() > 0) {
+    if (roles.get(shard.number()) instanceof Leader owner && owner.committed() > 0) {
       return owner;
     }
     throw new IllegalStateException("shard " + shard.number() + " is not open on this node");

@@ -1,7 +1,6 @@
 package dev.dunlin.log;
 
 import static dev.dunlin.core.Invariants.check;
-import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
@@ -13,7 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
  * Numbers a shard's records, and commits each once a {@link Quorum} of its keepers has synced it.
@@ -33,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An owner whose shard gets a new keeper goes through these phases again, as the
  * <em>incumbent</em>. If nobody else has written, its own tail wins and nothing is taken back. Its
- * user notices only a wait: appends are kept until it is open, and the cursor goes on. If another
- * tail wins, a replica took over unknown to it, and it starts afresh.
+ * user notices only a wait: appends are kept until it is open. If another tail wins, a replica took
+ * over unknown to it, and it starts afresh.
  */
-final class Leader implements Role, Reading {
+final class Leader implements Role {
   @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared.
   private record Append(Kind kind, byte[] payload) {}
 
@@ -46,6 +45,7 @@ final class Leader implements Role, Reading {
   private final Post post;
   private final Runnable advanced;
   private final Runnable deposed;
+  private final LongSupplier readersPassed;
   private final NodeId self;
 
   /** Its own place among the keepers. */
@@ -58,7 +58,6 @@ final class Leader implements Role, Reading {
   /** The other keepers, in the shard's order. */
   private final List<Progress> followers = new ArrayList<>();
 
-  private @Nullable Cursor cursor;
   private long opening = Long.MAX_VALUE;
 
   /** The last record that the followers may be sent. */
@@ -81,7 +80,14 @@ final class Leader implements Role, Reading {
   private List<NodeId> spares = List.of();
 
   Leader(
-      Shard shard, Roster roster, Storage storage, Post post, Runnable advanced, Runnable deposed) {
+      Shard shard,
+      Roster roster,
+      Storage storage,
+      Post post,
+      Runnable advanced,
+      Runnable deposed,
+      LongSupplier readersPassed) {
+    this.readersPassed = readersPassed;
     this.deposed = deposed;
 
     this.shard = shard.id().number();
@@ -114,8 +120,8 @@ final class Leader implements Role, Reading {
 
   /** Goes on from this node's last ballot. Nobody else has owned the shard since. */
   void continueFrom(Leader last) {
-    committedBefore = last.readable();
-    cursor = last.cursor;
+    committedBefore = last.committed();
+
     deferred.addAll(last.deferred);
     deferredCloses = last.deferredCloses;
     trimWanted = last.trimWanted;
@@ -131,7 +137,7 @@ final class Leader implements Role, Reading {
           survey.source().number(),
           shard);
       committedBefore = 0;
-      cursor = null;
+
       deferred.clear();
       deferredCloses = 0;
       recovery.keepBase(false);
@@ -141,7 +147,7 @@ final class Leader implements Role, Reading {
 
   @Override
   public long committed() {
-    return readable();
+    return Math.max(committed, committedBefore);
   }
 
   /** Formers may be let go within a term. */
@@ -158,28 +164,13 @@ final class Leader implements Role, Reading {
   }
 
   @Override
-  public long readable() {
-    return Math.max(committed, committedBefore);
-  }
-
-  @Override
   public boolean isLevel() {
     return committed > 0;
   }
 
-  @Override
-  public long openEpoch() {
-    return recordIndex.openEpoch() + deferredCloses;
-  }
-
-  @Override
-  public long lastInputEpoch() {
-    return recordIndex.lastInputEpoch();
-  }
-
-  @Override
-  public long trimmedThrough() {
-    return recordIndex.base().epoch();
+  /** The closes that it keeps until it is open. */
+  long deferredCloses() {
+    return deferredCloses;
   }
 
   Optional<InputLog.Laggard> laggard() {
@@ -199,29 +190,14 @@ final class Leader implements Role, Reading {
     }
   }
 
-  @Override
-  public void seek(long afterEpoch, int inputsSkipped) {
-    cursor = new Cursor(storage, shard, afterEpoch, inputsSkipped, readable(), true);
-  }
-
-  @Override
-  public @Nullable Entry peek() {
-    return cursor().peek(readable());
-  }
-
-  @Override
-  public void pop() {
-    cursor().pop(readable());
-  }
-
   void trim(long throughEpoch) {
     if (!isLevel()) {
       // A follower may be about to be sent those records.
       trimWanted = Math.max(trimWanted, throughEpoch);
       return;
     }
-    Base base = recordIndex.closeUpTo(throughEpoch, cursor == null ? committed : cursor.passed());
-    if (base.epoch() > trimmedThrough()) {
+    Base base = recordIndex.closeUpTo(throughEpoch, Math.min(committed, readersPassed.getAsLong()));
+    if (base.epoch() > recordIndex.base().epoch()) {
       storage.moveBase(shard, base);
       announceBase();
     }
@@ -245,10 +221,6 @@ final class Leader implements Role, Reading {
       case Note.Claim _, Note.Fetch _, Note.Trim _, Note.Committed _ ->
           throw new IllegalStateException("a note for a replica came to an owner");
     }
-  }
-
-  private Cursor cursor() {
-    return requireNonNull(cursor, "a cursor is placed before it is read");
   }
 
   private void open() {
@@ -329,7 +301,8 @@ final class Leader implements Role, Reading {
   /**
    * A record before the opening one has an older stamp, so a rival tail could outrank it even once
    * a quorum has it. It is committed only with the opening record. And the leader's own sync is
-   * always among the quorum's, since its cursor lets go of records that it may have to send again.
+   * always among the quorum's, since it lets go of the memory of records that it may have to send
+   * again.
    */
   private void commit() {
     long[] everyone = new long[1 + followers.size()];
@@ -343,6 +316,9 @@ final class Leader implements Role, Reading {
     if (reached > committed && reached >= opening) {
       committed = reached;
       recordIndex.noteCommitted(new Mark(storage.ballot(shard).stamp(), committed));
+      recordIndex.allowReading(committed);
+      recordIndex.allowRelease(committed);
+      recordIndex.release(readersPassed.getAsLong());
       followers.forEach(this::tellCommitted);
       doDeferred();
       advanced.run();

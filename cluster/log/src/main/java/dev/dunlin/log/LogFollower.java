@@ -19,7 +19,7 @@ final class LogFollower implements Role {
   private final Post post;
   private final Runnable advanced;
   private final Intake intake;
-  private final LongSupplier tailPassed;
+  private final LongSupplier readersPassed;
   private boolean isLevel;
   private long toldCommitted;
 
@@ -27,8 +27,9 @@ final class LogFollower implements Role {
    * Reports at once. Some of that may not be synced, which does no harm: nothing rests on it until
    * a quorum has synced the opening record that follows.
    */
-  LogFollower(Shard shard, Storage storage, Post post, Runnable advanced, LongSupplier tailPassed) {
-    this.tailPassed = tailPassed;
+  LogFollower(
+      Shard shard, Storage storage, Post post, Runnable advanced, LongSupplier readersPassed) {
+    this.readersPassed = readersPassed;
     this.shard = shard.id().number();
     leader = storage.ballot(this.shard).leaderIn(shard);
     this.storage = storage;
@@ -63,6 +64,7 @@ final class LogFollower implements Role {
           throw new IllegalStateException("a note for an owner came to a replica");
     }
     if (committed() > committedBefore) {
+      recordIndex.allowReading(committed());
       advanced.run();
     }
   }
@@ -94,7 +96,8 @@ final class LogFollower implements Role {
         shard,
         () -> {
           post.send(leader, new Note.Synced(shard, matched));
-          recordIndex.release(Math.min(matched, tailPassed.getAsLong()));
+          recordIndex.allowRelease(matched);
+          recordIndex.release(readersPassed.getAsLong());
           if (hasOpening && !isLevel) {
             isLevel = true;
             advanced.run();

@@ -1,29 +1,33 @@
 package dev.dunlin.log;
 
+import static dev.dunlin.core.Invariants.check;
+
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a follower its shard's committed entries, in order. A committed record is never replaced,
- * so the tail goes on through new terms and owners. It holds back no trim, and is lost if one
- * passes it.
+ * Gives a replica its shard's committed entries, in order. A committed record is never replaced, so
+ * the tail goes on through takeovers, new terms and new owners. It is lost if a trim passes it.
  */
 public final class LogTail {
   private final Storage storage;
   private final int shard;
   private final RecordIndex recordIndex;
-  private final LongSupplier committed;
+  private final LongSupplier readable;
   private final long after;
-  private final Cursor cursor;
+  private long passed;
+  private @Nullable Entry next;
   private boolean isClosed;
 
-  LogTail(Storage storage, int shard, LongSupplier committed) {
+  /** Starts after the last readable close that is no later than an epoch's, or else at the base. */
+  LogTail(Storage storage, int shard, long afterEpochMax, LongSupplier readable) {
     this.storage = storage;
     this.shard = shard;
-    this.committed = committed;
+    this.readable = readable;
     recordIndex = storage.recordIndex(shard);
-    after = recordIndex.closeUpTo(Long.MAX_VALUE, committed.getAsLong()).epoch();
-    cursor = new Cursor(storage, shard, after, 0, committed.getAsLong(), false);
+    Base close = recordIndex.closeUpTo(afterEpochMax, readable.getAsLong());
+    after = close.epoch();
+    passed = close.index();
   }
 
   /** It gives every entry of each later epoch. */
@@ -37,30 +41,58 @@ public final class LogTail {
    * @throws UnusableLogException if it has gone bad on this disk
    */
   public @Nullable Entry next() {
-    if (isLost()) {
-      return null;
-    }
-    long last = committed.getAsLong();
-    Entry entry = cursor.peek(last);
+    Entry entry = peek();
     if (entry != null) {
-      cursor.pop(last);
+      next = null;
+      passed++;
     }
     return entry;
   }
 
+  @Nullable Entry peek() {
+    if (next == null && hasEntry()) {
+      LogRecord record = storage.read(shard, passed + 1);
+      long epoch = record.header().epoch();
+      next =
+          record.header().kind() == Kind.CLOSE
+              ? new Entry.Close(epoch)
+              : new Entry.Input(epoch, record.payload(), record.header().term());
+    }
+    return next;
+  }
+
+  /** Passes over some inputs without reading them. All must be committed. */
+  void skipInputs(int count) {
+    for (int skipped = 0; skipped < count; skipped++) {
+      check(
+          hasEntry() && recordIndex.slot(passed + 1).kind == Kind.INPUT,
+          "the log of shard %d has too few inputs after epoch %d",
+          shard,
+          after);
+      passed++;
+    }
+  }
+
   /** Whether it will give nothing more. */
   public boolean isLost() {
-    return isClosed
-        || !storage.holds(shard, recordIndex)
-        || cursor.passed() < recordIndex.base().index();
+    return isClosed || !storage.holds(shard, recordIndex) || passed < recordIndex.base().index();
   }
 
   public void close() {
     isClosed = true;
+    next = null;
   }
 
-  /** The records after this index are to stay in memory for it. */
+  /** The records after this index are to stay for it. */
   long passed() {
-    return isLost() ? Long.MAX_VALUE : cursor.passed();
+    return isLost() ? Long.MAX_VALUE : passed;
+  }
+
+  private boolean hasEntry() {
+    long last = isLost() ? 0 : readable.getAsLong();
+    while (passed < last && recordIndex.slot(passed + 1).kind == Kind.OPEN) {
+      passed++;
+    }
+    return passed < last;
   }
 }

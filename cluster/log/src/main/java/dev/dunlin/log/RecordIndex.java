@@ -49,6 +49,13 @@ final class RecordIndex {
   private Lineage lineage = new Lineage(Base.NONE);
   private long openEpoch = 1;
   private long released;
+
+  /** The records up to here are synced, and no leader here has yet to commit them. */
+  private long releasable;
+
+  /** This process has learnt that its own records up to here are committed. */
+  private long readable;
+
   private Mark committed = Mark.NONE;
   private long joined;
   private boolean beganEmpty;
@@ -72,6 +79,8 @@ final class RecordIndex {
     slots.forEach(slot -> half.slots.add(new Slot(slot)));
     half.openEpoch = openEpoch;
     half.released = released;
+    half.releasable = releasable;
+    half.readable = readable;
     return half;
   }
 
@@ -143,6 +152,8 @@ final class RecordIndex {
     if (header.index() <= last()) {
       slots.subList((int) (header.index() - lineage.baseIndex() - 1), slots.size()).clear();
       released = Math.min(released, header.index() - 1);
+      releasable = Math.min(releasable, header.index() - 1);
+      readable = Math.min(readable, header.index() - 1);
     }
     slots.add(new Slot(header, place, inMemory));
     lineage.endWith(header.stamp(), header.index());
@@ -161,6 +172,8 @@ final class RecordIndex {
       lineage = new Lineage(base);
       openEpoch = base.epoch() + 1;
       released = base.index();
+      releasable = 0;
+      readable = 0;
     } else {
       slots.subList(0, (int) (base.index() - lineage.baseIndex())).clear();
       lineage.trimTo(base);
@@ -170,11 +183,25 @@ final class RecordIndex {
     return isAfresh;
   }
 
-  /** Lets go of the memory of the records up to here, which must be synced. */
+  /** Lets go of the memory of the records up to here, as far as {@link #allowRelease} has said. */
   void release(long through) {
-    while (released < through) {
+    while (released < Math.min(through, releasable)) {
       slot(++released).inMemory = null;
     }
+  }
+
+  /** The records up to here are synced, and only readers may still want them in memory. */
+  void allowRelease(long through) {
+    releasable = Math.max(releasable, Math.min(through, last()));
+  }
+
+  /** The last record of this copy that any ballot is known to have committed, or 0. */
+  long readable() {
+    return readable;
+  }
+
+  void allowReading(long through) {
+    readable = Math.max(readable, Math.min(through, last()));
   }
 
   void noteJoined(long roster) {

@@ -47,10 +47,11 @@ final class Neighbours {
       if (shard.group().contains(node) || shard.formers().contains(node)) {
         partners.addAll(shard.holders());
       }
-      if (shard.owner().equals(node)) {
+      // Any replica may lead the log.
+      if (shard.group().contains(node)) {
         partners.addAll(shard.logHolders());
       } else if (shard.isLogHeldBy(node)) {
-        partners.add(shard.owner());
+        partners.addAll(shard.group());
       }
     }
     if (roster.isReadable()) {

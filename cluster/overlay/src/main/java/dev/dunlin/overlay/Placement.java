@@ -95,12 +95,10 @@ public final class Placement {
             "no survivor is a replica of shard " + group.id().number());
       }
       Shard shard = group.build();
-      boolean isWhole =
-          shard.canRecoverFrom(draft.members::containsKey)
-              || (shard.isWholeOnOwner() && draft.members.containsKey(shard.owner()));
+      boolean isWhole = shard.isWholeOn(draft.members::containsKey);
       if (!isWhole && !force && shard.complete().stream().anyMatch(draft.members::containsKey)) {
         throw new IllegalArgumentException(
-            "the survivors may lack the last writes of shard %d: those were saved on its owner and some of its other keepers, and too few of these survive. Recover the folder of its owner or of more keepers, or use --force to give up whatever they lack"
+            "the survivors may lack the last writes of shard %d: those were saved on one of its replicas and some of its other keepers, and too few of these survive. Recover the folders of its replicas or of more keepers, or use --force to give up whatever they lack"
                 .formatted(group.id().number()));
       }
       if (!isWhole && !force) {

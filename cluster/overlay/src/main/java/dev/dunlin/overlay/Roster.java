@@ -190,7 +190,9 @@ public record Roster(
     return isActive()
         || shards.stream()
             .allMatch(shard ->
-                shard.active() ? shard.complete().contains(shard.owner()) : shard.isWholeOnOwner());
+                shard.active()
+                    ? shard.complete().contains(shard.owner())
+                    : shard.isReadableOnOwner());
   }
 
   /** Whether some shard is loaded, as a whole or as halves, only so that it can move or split. */

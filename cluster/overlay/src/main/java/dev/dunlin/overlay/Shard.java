@@ -150,11 +150,22 @@ public record Shard(
   }
 
   /**
-   * Whether the owner's own copy has every committed record. In a wide log another replica may have
-   * taken over, unknown to the owner and to the roster.
+   * Whether the owner's own copy can give the last version of a shard that has stopped. In a wide
+   * log that takes an owner which has opened it, and so has heard of each commit since.
    */
-  public boolean isWholeOnOwner() {
-    return complete.contains(owner()) && !witnesses.isWide();
+  public boolean isReadableOnOwner() {
+    return complete.contains(owner()) && !witnesses.awaitOpening();
+  }
+
+  /**
+   * Whether these nodes have every committed record between them, though they could fence nobody.
+   * Each commit is on the replica that led, and a term's opening record follows all earlier ones.
+   */
+  boolean isWholeOn(Predicate<NodeId> survives) {
+    return canRecoverFrom(survives)
+        || (!witnesses.awaitOpening()
+            && complete.containsAll(group)
+            && group.stream().allMatch(survives));
   }
 
   public Shard with(Witnesses others) {

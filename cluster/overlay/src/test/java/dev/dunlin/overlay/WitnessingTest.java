@@ -91,13 +91,13 @@ class WitnessingTest {
   }
 
   @Test
-  void withFourKeepersGoneAShardWaitsForAll() {
+  void withFourKeepersGoneAShardWaitsForAllAndItsOwnerStillAnswersStaleReads() {
     Roster whole = founded(19, 19, 1);
     List<NodeId> lost = whole.shards().getFirst().witnesses().nodes();
 
     Roster after = next(whole, Set.copyOf(lost), List.of());
     assertThat(after.shards().getFirst().active()).isFalse();
-    assertThat(after.isReadable()).isFalse();
+    assertThat(after.isReadable()).isTrue();
     assertThat(after.awaitedBy(after.shards().getFirst())).extracting(Member::id).containsAll(lost);
     assertThat(remove(after, lost.getFirst(), false).member(lost.getFirst())).isPresent();
     assertThat(remove(after, lost.getFirst(), true).histories().isPending()).isTrue();
@@ -120,7 +120,7 @@ class WitnessingTest {
   }
 
   @Test
-  void salvageNeedsFourKeepers() {
+  void salvageNeedsTheThreeReplicasOrFourKeepers() {
     Roster whole = founded(9, 9, 1);
     NodeId[] owners = whole.shards().stream().map(Shard::owner).toArray(NodeId[]::new);
     NodeId[] standbys =
@@ -134,6 +134,9 @@ class WitnessingTest {
     assertThatThrownBy(() -> Placement.salvage(whole, false, owners))
         .hasMessageContaining("may lack the last writes");
     assertThat(Placement.salvage(whole, false, others).members()).hasSize(6);
+    Shard first = whole.shards().getFirst();
+    assertThat(first.isWholeOn(first.group()::contains)).isTrue();
+    assertThat(first.isWholeOn(first.group().subList(0, 2)::contains)).isFalse();
     assertThatThrownBy(() -> Placement.salvage(whole, false, standbys))
         .hasMessageContaining("may lack the last writes");
     Roster forced = Placement.salvage(whole, true, standbys);
