@@ -15,7 +15,7 @@ import dev.dunlin.overlay.Hosts;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,7 @@ final class GuestRuntime implements HostedCluster.Outbox {
 
   @Override
   public BooleanSupplier reachMajority(
-      Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, LongSupplier answeredEpoch) {
-    return majority.reach(cluster, openEpoch, answeredEpoch);
+      Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, IntSupplier heardCount) {
+    return majority.reach(cluster, openEpoch, heardCount);
   }
 }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,14 +23,14 @@ import java.util.function.Supplier;
  * an owner closes an epoch only once it has heard that this node closed the last, and a quorum of
  * its keepers syncs that close. Which keepers is not known, so they are counted as few as they
  * could be. A guest's host stands in for it, from the moment that it has heard the guest. The write
- * route shows the same an epoch sooner: an owner answers its round, and closes that epoch, only
- * once it has this node's part.
+ * route shows the same an epoch sooner: its answers count the owners that have this node's rows,
+ * and their guests that have that epoch's barrier.
  */
 final class Majority {
   private final RollCall rollCall;
   private final CatalogHistory catalogHistory;
   private boolean needsRollCall;
-  private boolean areOwnersMajority;
+  private int voterCount;
 
   Majority(RollCall rollCall, CatalogHistory catalogHistory) {
     this.rollCall = rollCall;
@@ -38,8 +38,7 @@ final class Majority {
   }
 
   void adopt(Roster roster) {
-    areOwnersMajority =
-        isMajority(roster.shards().stream().map(Shard::owner).distinct().count(), roster);
+    voterCount = roster.voters().size();
     needsRollCall =
         roster.places().radices().size() <= 1 || !isMajority(fewestBehindBarrier(roster), roster);
   }
@@ -48,24 +47,19 @@ final class Majority {
    * Gives the test.
    *
    * @param openEpoch asks for the epoch that this node or its host has open after this call
-   * @param answeredEpoch an epoch whose round of the write route has been answered, and had a part
-   *     that this node sent after this call. It is 0 until there is one
+   * @param heardCount how many members a round of the write route has shown to have heard from this
+   *     node since this call
    */
   BooleanSupplier reach(
-      Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, LongSupplier answeredEpoch) {
+      Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, IntSupplier heardCount) {
     if (needsRollCall) {
       return rollCall.ask();
     }
     CompletableFuture<Long> epoch = openEpoch.get().thenApply(open -> open + 1);
     var _ = epoch.thenAccept(cluster::want);
-    // A shard with no rows answers a round without its followers. Only the barrier speaks for them.
-    boolean needsBarrier = !areOwnersMajority;
-    return () -> {
-      long answered = answeredEpoch.getAsLong();
-      long current = catalogHistory.current();
-      return current > epoch.getNow(Long.MAX_VALUE)
-          || (answered > 0 && (!needsBarrier || current > answered));
-    };
+    return () ->
+        catalogHistory.current() > epoch.getNow(Long.MAX_VALUE)
+            || 2 * heardCount.getAsInt() > voterCount;
   }
 
   /**

@@ -291,11 +291,8 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   @Override
   public BooleanSupplier reachMajority() {
     WriteRoute route = epochs.writeRoute();
-    long sentEpoch = route.sentEpoch();
-    return majority.reach(
-        this,
-        this::askVersionWithAllSaved,
-        () -> route.answeredEpoch() > sentEpoch ? route.answeredEpoch() : 0);
+    long open = openEpoch();
+    return majority.reach(this, this::askVersionWithAllSaved, () -> route.heardSince(open));
   }
 
   @Override
@@ -370,6 +367,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   @Override
   public void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {
     epochs.writeRoute().judged(shard, epoch, unusual);
+    queueTurn();
   }
 
   @Override
@@ -479,8 +477,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
     long due = epochs.advance();
     if (epochs.hasCaughtUp()) {
-      // Once its writes are sent, its close waits only for other nodes.
-      steps.advance(finished(), Math.max(openEpoch(), epochs.writeRoute().sentEpoch() + 1));
+      steps.advance(finished(), openEpoch());
     }
     requests.advance();
     boolean isLive = false;
@@ -611,7 +608,10 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
       observer.stepped(epoch, route, Environment.RouteStep.RECEIVED);
-      if (Routes.isForShards(route)) {
+      if (route == Routes.WRITES) {
+        epochs.writesArrived(epoch, delivery.byShard());
+        queueTurn();
+      } else if (Routes.isForShards(route)) {
         steps.tookInput(epoch);
         int index = 0;
         for (LocalShard localShard : localShards.owned()) {
@@ -621,11 +621,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
         epochs.allClosed(epoch, delivery.forNode());
         waitCollector.heard(delivery.forNode());
         queueTurn();
-      } else if (route == Routes.WRITES) {
-        epochs.writeRoute().log(epoch, delivery.byShard(), epochs.closer());
-        queueTurn();
+
       } else if (route == Routes.WRITE_OUTCOMES) {
-        epochs.writeRoute().answered(epoch, host.share(route, epoch, delivery.forNode()));
+        epochs.writeRoute().answered(epoch, delivery.forNode());
         queueTurn();
       } else if (route == Routes.HANDSHAKE) {
         for (ShardId shard : epochs.resume(delivery.forNode())) {

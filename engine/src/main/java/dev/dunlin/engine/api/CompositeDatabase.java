@@ -261,6 +261,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public WriteWaits writeWaits() {
+    return adminPart().writeWaits();
+  }
+
+  @Override
   public NodeStatus status() {
     return adminPart().status();
   }

@@ -82,6 +82,10 @@ public interface DatabaseAdmin {
   /** Whom recent versions waited for. It is there in an outage too. */
   VersionWaits versionWaits();
 
+  default WriteWaits writeWaits() {
+    return new WriteWaits();
+  }
+
   /** Replaces the numbers that this node gives to any that asks for {@link #notes}. */
   void post(LongColumn note);
 

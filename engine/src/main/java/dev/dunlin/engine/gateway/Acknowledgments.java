@@ -56,6 +56,11 @@ final class Acknowledgments {
     });
   }
 
+  /** How many writes wait for nothing but a majority. For the event loop. */
+  long savedCount() {
+    return held.stream().filter(write -> write.saving.isDone()).count();
+  }
+
   /** Lets the answers go that need not wait any longer. For the event loop. */
   void advance() {
     held.removeIf(this::leaves);

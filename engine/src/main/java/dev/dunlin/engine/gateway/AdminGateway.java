@@ -19,6 +19,7 @@ import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.api.Workings;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.lookup.LiveIndexes;
 import dev.dunlin.engine.lookup.ScanText;
 import dev.dunlin.engine.machine.catalog.Authorship;
@@ -150,6 +151,11 @@ final class AdminGateway implements DatabaseAdmin {
   @Override
   public VersionWaits versionWaits() {
     return versionWaits;
+  }
+
+  @Override
+  public WriteWaits writeWaits() {
+    return context.writeWaits;
   }
 
   @Override

@@ -110,10 +110,10 @@ final class Attempt {
   void start() {
     byTicket.put(id, this);
     write.open.keySet().forEach(shardWrite -> held.add(shardWrite.shard.id()));
-    write.terms.naming().ifPresent(naming -> held.add(home(naming)));
-    if (write.terms.sealing().isPresent()
+    write.kind.naming().ifPresent(naming -> held.add(home(naming)));
+    if (write.kind.sealing().isPresent()
         || write
-            .terms
+            .kind
             .definition()
             .filter(defining -> !defining.unchangedSince().isEmpty())
             .isPresent()) {
@@ -140,9 +140,9 @@ final class Attempt {
       // Every shard must hear of the epoch, however large the pieces are.
       write.open.keySet().forEach(shardWrite -> prepare(new Cursor(shardWrite, shardWrite.copy())));
       fillWindow();
-      write.terms.sealing().ifPresent(sealing -> held.forEach(shard -> prepare(shard, sealing)));
-      write.terms.definition().ifPresent(defining -> held.forEach(shard -> guard(shard, defining)));
-      write.terms.naming().ifPresent(this::prepare);
+      write.kind.sealing().ifPresent(sealing -> held.forEach(shard -> prepare(shard, sealing)));
+      write.kind.definition().ifPresent(defining -> held.forEach(shard -> guard(shard, defining)));
+      write.kind.naming().ifPresent(this::prepare);
     }
   }
 
@@ -184,7 +184,7 @@ final class Attempt {
     } else {
       isDeciding = false;
       write
-          .terms
+          .kind
           .definition()
           .map(PendingWrite.Defining::result)
           .filter(CompletableFuture::isCompletedExceptionally)
@@ -276,7 +276,7 @@ final class Attempt {
 
   private void guard(ShardId shard, PendingWrite.Defining defining) {
     List<RelationId> stages =
-        write.terms.sealing().stream()
+        write.kind.sealing().stream()
             .flatMap(sealing -> sealing.staging().stagingTables().stream())
             .map(StagingTable::id)
             .toList();
@@ -310,7 +310,7 @@ final class Attempt {
             epoch,
             write.firstEpoch,
             List.copyOf(rivals),
-            write.terms.definition().map(PendingWrite.Defining::command));
+            write.kind.definition().map(PendingWrite.Defining::command));
     send(shard, new Message.Conclude(release(shard), new Bytes(decision.encode())));
     held.stream()
         .filter(other -> !other.equals(shard))

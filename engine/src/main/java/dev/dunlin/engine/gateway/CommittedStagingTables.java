@@ -376,7 +376,7 @@ final class CommittedStagingTables {
               requests.split(
                   new Database.Write(Optional.empty(), stagingTable.table(), delete, false),
                   database.caller()),
-              PendingWrite.Terms.FINISHING,
+              new WriteKind.Move(),
               asDelete,
               database.caller())
           .thenApply(_ -> step);

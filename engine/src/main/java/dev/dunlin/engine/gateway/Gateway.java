@@ -13,6 +13,7 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.StagedNames;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.CatalogStateMachine;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
@@ -33,6 +34,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +145,7 @@ public final class Gateway extends CompositeDatabase {
   /** What the rest of the engine tells the gateway, on the event loop. */
   public final class Events implements CatalogStateMachine.Listener {
     private @Nullable String rosterObstacle;
+    private OptionalLong tickedAtMillis = OptionalLong.empty();
 
     private Events() {}
 
@@ -311,6 +314,10 @@ public final class Gateway extends CompositeDatabase {
               && (cluster.isShortOf(Shortage.DISK) || cluster.isShortOf(Shortage.STATE));
       var _ = state.reviewTenure();
       context.inquiries.advance();
+      long millis = Math.max(0, context.nowMillis() - tickedAtMillis.orElse(context.nowMillis()));
+      tickedAtMillis = OptionalLong.of(context.nowMillis());
+      writes.noteWaits(millis);
+      context.writeWaits.add(WriteWaits.Cause.MAJORITY, millis * acknowledgments.savedCount());
       writes.tick();
       acknowledgments.advance();
       reads.advance();

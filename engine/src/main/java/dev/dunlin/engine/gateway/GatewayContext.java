@@ -11,6 +11,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.api.Spool;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.Horizons;
 import dev.dunlin.engine.machine.catalog.PartialVersions;
@@ -43,6 +44,7 @@ final class GatewayContext {
 
   final Loop eventLoop;
   final Arrivals arrivals;
+  final WriteWaits writeWaits = new WriteWaits();
   final Inquiries inquiries = new Inquiries(this);
   final Executor queries;
   final Memory memory;

@@ -69,17 +69,14 @@ final class LargeWrites {
     }
     return write.inOneEpoch()
         ? writeWhole(split, caller, 1)
-        : requests.write(split, PendingWrite.Terms.NONE, caller);
+        : requests.write(split, WriteKind.PLAIN, caller);
   }
 
   /** The first try may have been staged. */
   CompletableFuture<Saved> recall(
       WriteId id, Relation.Table table, LongColumn order, boolean isListed) {
     return requests.write(
-        SplitWrite.recalling(id, table, order, isListed),
-        PendingWrite.Terms.NONE,
-        true,
-        database.caller());
+        SplitWrite.recalling(id, table, order, isListed), WriteKind.PLAIN, true, database.caller());
   }
 
   CompletableFuture<Saved> commit(Database.Commit commit, Caller caller) {
@@ -226,12 +223,12 @@ final class LargeWrites {
 
   private CompletableFuture<Saved> add(SplitWrite split, Staging staging, Caller caller) {
     return requests.write(
-        split, PendingWrite.Terms.into(staging.stageOf(split.request().table().id())), caller);
+        split, new WriteKind.Staged(staging.stageOf(split.request().table().id())), caller);
   }
 
   private CompletableFuture<Saved> writeHeld(SplitWrite split, Staging holder, Caller caller) {
     return Futures.recovering(
-        requests.write(split, PendingWrite.Terms.heldBy(holder.id()), caller),
+        requests.write(split, new WriteKind.Held(holder.id()), caller),
         error -> error instanceof PendingWrite.TooLarge,
         gatewayContext.queries,
         () -> add(split, holder, caller).thenCompose(rows -> sealIfStaged(rows, holder, caller)));
@@ -240,7 +237,7 @@ final class LargeWrites {
   /** Only its trial tells how large a statement is. That holds no key, and waits for those held. */
   private CompletableFuture<Saved> writeWhole(SplitWrite split, Caller caller, int tries) {
     return Futures.recovering(
-        requests.write(split, PendingWrite.Terms.NONE, caller),
+        requests.write(split, WriteKind.PLAIN, caller),
         error -> error instanceof PendingWrite.TooLarge,
         gatewayContext.queries,
         () -> stageOrTryAgain(split, caller, tries));

@@ -62,39 +62,6 @@ final class PendingWrite {
   /** The commit of a large write, whose pieces were staged under this id if they were named. */
   record Sealing(WriteId id, Database.Staging staging) {}
 
-  /**
-   * What a request has beside its writes.
-   *
-   * @param stage where its rows go in place of their table
-   * @param holder the stage that holds its keys from its trial on
-   * @param continues whether it is a step of a large write. That waits for room, and is not shed
-   */
-  record Terms(
-      Optional<Database.Naming> naming,
-      Optional<Defining> definition,
-      boolean isTrial,
-      Optional<RelationId> stage,
-      Optional<RelationId> holder,
-      Optional<Sealing> sealing,
-      boolean continues) {
-    static final Terms NONE = ofWrite(Optional.empty(), Optional.empty(), false);
-    static final Terms FINISHING = ofWrite(Optional.empty(), Optional.empty(), true);
-
-    static Terms into(RelationId stage) {
-      return ofWrite(Optional.of(stage), Optional.of(stage), true);
-    }
-
-    static Terms heldBy(RelationId stage) {
-      return ofWrite(Optional.empty(), Optional.of(stage), false);
-    }
-
-    private static Terms ofWrite(
-        Optional<RelationId> stage, Optional<RelationId> holder, boolean continues) {
-      return new Terms(
-          Optional.empty(), Optional.empty(), false, stage, holder, Optional.empty(), continues);
-    }
-  }
-
   /** Ends one that must be whole and does not fit in an epoch. Nothing of it is logged. */
   static final class TooLarge extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -117,7 +84,7 @@ final class PendingWrite {
   /** One for each of a commit's writes. */
   final List<SplitWrite> splits;
 
-  final Terms terms;
+  final WriteKind kind;
 
   /** Whether it is to be saved by an {@link Attempt}, if it is not too large. */
   final boolean wantsWhole;
@@ -198,20 +165,28 @@ final class PendingWrite {
       Caller caller,
       GatewayContext gatewayContext,
       CompletableFuture<Database.Saved> result) {
-    this(List.of(split), Terms.NONE, onlyDeletes, caller, gatewayContext, result);
+    this(
+        List.of(split),
+        WriteKind.PLAIN,
+        onlyDeletes,
+        /* isStreamed= */ false,
+        caller,
+        gatewayContext,
+        result);
   }
 
   PendingWrite(
       List<SplitWrite> splits,
-      Terms terms,
+      WriteKind kind,
       boolean onlyDeletes,
+      boolean isStreamed,
       Caller caller,
       GatewayContext gatewayContext,
       CompletableFuture<Database.Saved> result) {
     this.caller = caller;
     isConfirmed = caller.recheck().isEmpty();
     this.splits = splits;
-    this.terms = terms;
+    this.kind = kind;
     this.onlyDeletes = onlyDeletes;
     this.result = result;
     this.gatewayContext = gatewayContext;
@@ -230,26 +205,25 @@ final class PendingWrite {
     rowCount = rows;
     mayOverwrite = overwrites;
     wantsWhole =
-        terms.naming().isPresent()
-            || terms.definition().isPresent()
+        kind.naming().isPresent()
+            || kind.definition().isPresent()
             || isGuarded()
-            || (terms.stage().isEmpty()
+            || (kind.stage().isEmpty()
                 && hasSeveralPieces()
                 && splits.stream().allMatch(split -> split.request().inOneEpoch()));
-    needsTrial = terms.isTrial() || terms.holder().isPresent() || wantsWhole || hasRowsToTry;
+    needsTrial = kind.isTrial() || kind.holder().isPresent() || wantsWhole || hasRowsToTry;
     Ring ring = gatewayContext.place().ring();
     isUncut =
         !needsTrial
-            && terms.equals(Terms.NONE)
+            && kind.equals(WriteKind.PLAIN)
             && splits.size() == 1
-            && WriteBatcher.suits(splits.getFirst(), ring.roster());
+            && WriteBatcher.suits(splits.getFirst(), isStreamed, ring.roster());
     unsettled = isUncut ? List.of() : cut(splits, ring);
     long encodedBytes = isUncut ? RowBytes.of(splits.getFirst().request().mutation().rows()) : 0;
     for (ShardWrite shardWrite : unsettled) {
       encodedBytes = shardWrite.encode(gatewayContext, encodedBytes);
     }
-    bytes =
-        encodedBytes + terms.naming().map(given -> given.description().array().length).orElse(0);
+    bytes = encodedBytes + kind.naming().map(given -> given.description().array().length).orElse(0);
   }
 
   private static List<ShardWrite> cut(List<SplitWrite> splits, Ring ring) {
@@ -417,7 +391,7 @@ final class PendingWrite {
       hasNewPieces = false;
       splits.forEach(split -> split.weights().forgetReturned());
     }
-    mayBeLogged |= next == Phase.SAVING && terms.stage().isEmpty();
+    mayBeLogged |= next == Phase.SAVING && kind.stage().isEmpty();
     open.clear();
     unsettled.forEach(shardWrite ->
         open.put(next == Phase.TRYING ? shardWrite.forTrial() : shardWrite, OptionalLong.empty()));
@@ -462,13 +436,13 @@ final class PendingWrite {
   }
 
   boolean hasStagedRows() {
-    return terms.stage().filter(stagesMet::contains).isPresent();
+    return kind.stage().filter(stagesMet::contains).isPresent();
   }
 
   /** They are committed, or no shard would have told of them. */
   List<RelationId> stagesOfEarlierTries() {
     List<RelationId> stages = new ArrayList<>(stagesMet);
-    terms.stage().ifPresent(stages::remove);
+    kind.stage().ifPresent(stages::remove);
     return stages;
   }
 
@@ -505,7 +479,7 @@ final class PendingWrite {
       result.complete(saved());
     } else {
       boolean isInDoubt =
-          (hasSavedRows() && terms.stage().isEmpty())
+          (hasSavedRows() && kind.stage().isEmpty())
               || (hasRecalledPiece && error.state().equals(SqlState.INVALID_PARAMETER))
               || (mayBeUnheard && DOUBTS.contains(error.state()));
       result.completeExceptionally(isInDoubt ? Violations.inPart(error) : error);

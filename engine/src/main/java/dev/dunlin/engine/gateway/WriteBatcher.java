@@ -35,11 +35,14 @@ import java.util.function.Predicate;
  * batch, and then until every shard has answered the round that it went in.
  */
 public final class WriteBatcher implements WriteRoute.Writers {
-  /** It asks for the route until no write has come for this long. */
+  /** A write that comes so long after the last is taken for a lone one. */
   private static final long LINGER_MILLIS = 1_000;
 
-  /** With more rows for each shard, a piece is worth its own message and record. */
+  /** With more rows for each shard, a write that is waited for gains too little by the route. */
   private static final int SHARD_ROWS_MAX = 32;
+
+  /** On one hop a smaller write is cheap by itself, and is saved far sooner that way. */
+  private static final int BULK_ROWS_MIN = 32;
 
   /** The numbers of batches start anew in each session of a guest. */
   private static final long NO_BATCH = 0;
@@ -70,7 +73,6 @@ public final class WriteBatcher implements WriteRoute.Writers {
   private long nextTicket;
   private long waitingBytes;
   private long wantedUntilMillis = Long.MIN_VALUE;
-  private boolean hasRequested;
 
   /** {@code isInTenure} first gives up the writes of any tenure that has ended. */
   WriteBatcher(GatewayContext context, BooleanSupplier isInTenure, Listener listener) {
@@ -80,28 +82,32 @@ public final class WriteBatcher implements WriteRoute.Writers {
   }
 
   /**
-   * Whether a write that needs no trial can take the route. On one hop it would only wait longer.
+   * Whether a write that needs no trial can take the route, where it waits for its epoch to close.
+   * One that is no part of a {@linkplain Streams stream} does so only if its many small pieces
+   * would each cross several hops.
    */
-  static boolean suits(SplitWrite write, Roster roster) {
-    int rowsMax = Math.min(ShardWrite.PIECE_ROWS_MAX, SHARD_ROWS_MAX * roster.shards().size());
-    return roster.places().radices().size() > 1
+  static boolean suits(SplitWrite write, boolean isStreamed, Roster roster) {
+    int rowCount = write.request().mutation().rows().size();
+    boolean isWorthIt =
+        roster.places().radices().size() > 1
+            ? isStreamed || rowCount <= SHARD_ROWS_MAX * roster.shards().size()
+            : isStreamed && rowCount >= BULK_ROWS_MIN;
+    return isWorthIt
         && write.request().mutation() instanceof Mutation.Put put
         && !put.isPartial()
         && write.report() == Command.Report.COUNT
         && !put.rows().isEmpty()
-        && put.rows().size() <= rowsMax
+        && rowCount <= ShardWrite.PIECE_ROWS_MAX
         && RowBytes.of(put.rows()) <= ShardWrite.PIECE_BYTES_MAX;
   }
 
-  /**
-   * Takes a write if a round is on its way. The first after a lull only has the route requested.
-   */
+  /** Takes a write, unless it is the first after a lull, which may be waited for. */
   boolean offer(PendingWrite write) {
+    boolean isAlone =
+        waiting.isEmpty() && sentIn.isEmpty() && context.nowMillis() >= wantedUntilMillis;
     wantedUntilMillis = context.nowMillis() + LINGER_MILLIS;
     Cluster cluster = context.cluster();
-    if (!hasRequested
-        || cluster == null
-        || waitingBytes + write.bytes > WriteRoute.GATEWAY_BYTES_MAX) {
+    if (isAlone || cluster == null || waitingBytes + write.bytes > WriteRoute.GATEWAY_BYTES_MAX) {
       return false;
     }
     if (waiting.isEmpty()) {
@@ -140,13 +146,6 @@ public final class WriteBatcher implements WriteRoute.Writers {
     batches.clear();
     abandonedBatches.clear();
     sentIn.replaceAll((_, _) -> NO_BATCH);
-  }
-
-  @Override
-  public boolean requestRoute() {
-    hasRequested =
-        !waiting.isEmpty() || !sentIn.isEmpty() || context.nowMillis() < wantedUntilMillis;
-    return hasRequested;
   }
 
   @Override

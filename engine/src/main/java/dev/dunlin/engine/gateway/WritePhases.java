@@ -6,6 +6,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
@@ -17,11 +18,13 @@ import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -71,6 +74,13 @@ final class WritePhases {
   private final Map<PendingWrite, CompletableFuture<?>> unconfirmed = new HashMap<>();
 
   private final Map<Long, Sent> sent = new LinkedHashMap<>();
+
+  /**
+   * The tickets of pieces that were given up on their way. A later write on the route could land in
+   * an earlier epoch, so all go in pieces, behind these, until their shards have answered.
+   */
+  final Set<Long> strays = new HashSet<>();
+
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final Attempt.Listener endings = new Endings();
   private long reviewedEpoch;
@@ -88,6 +98,21 @@ final class WritePhases {
 
   void start(PendingWrite write) {
     begin(write, write.needsTrial ? PendingWrite.Phase.TRYING : PendingWrite.Phase.SAVING);
+  }
+
+  /** What an admitted write waits for. */
+  WriteWaits.Cause waitOf(PendingWrite write) {
+    if (unconfirmed.containsKey(write)) {
+      return WriteWaits.Cause.HOST;
+    } else if (blocked.stream().anyMatch(entry -> entry.write().equals(write))) {
+      return WriteWaits.Cause.HELD_KEYS;
+    }
+    return switch (write.phase) {
+      case TRYING -> WriteWaits.Cause.TRIAL;
+      case COMMITTING -> WriteWaits.Cause.COMMIT;
+      case QUEUED, REFUSING, SAVING ->
+          write.isUncut() ? WriteWaits.Cause.EPOCH : WriteWaits.Cause.SHARDS;
+    };
   }
 
   /** Call at each version. */
@@ -124,7 +149,7 @@ final class WritePhases {
     }
     Sent answered = sent.remove(written.ticket());
     if (answered == null) {
-      return false;
+      return strays.remove(written.ticket());
     }
     settle(answered, written.outcome());
     return true;
@@ -166,7 +191,10 @@ final class WritePhases {
 
   void begin(PendingWrite write, PendingWrite.Phase phase) {
     withdraw(write);
-    if (phase == PendingWrite.Phase.SAVING && write.isUncut() && batcher.offer(write)) {
+    if (phase == PendingWrite.Phase.SAVING
+        && write.isUncut()
+        && strays.isEmpty()
+        && batcher.offer(write)) {
       write.beginOnRoute(gatewayContext.nowMillis());
       writeAdmission.take(write.asOnePiece());
       writeAdmission.noteRows(write.tables().getFirst(), write.rowCount());
@@ -227,7 +255,7 @@ final class WritePhases {
   private long holdMillisFor(PendingWrite write) {
     if (!gatewayContext.mayBeLate
         || write.weight() > LIGHT_BYTES
-        || write.terms.sealing().isPresent()) {
+        || write.kind.sealing().isPresent()) {
       return Message.Reserve.HOLD_MILLIS_MAX;
     }
     long firstMillis =
@@ -278,7 +306,7 @@ final class WritePhases {
   }
 
   private void rejected(PendingWrite write, ShardWrite shardWrite, SqlException error) {
-    if (write.terms.stage().isPresent()
+    if (write.kind.stage().isPresent()
         && (write.phase == PendingWrite.Phase.SAVING || Conflicts.isConflict(error))) {
       // It starts over with other stages, so its name must not be used up.
       fail(write, error);
@@ -315,7 +343,7 @@ final class WritePhases {
   }
 
   private void endPhase(PendingWrite write) {
-    if (write.phase != PendingWrite.Phase.TRYING || write.terms.isTrial()) {
+    if (write.phase != PendingWrite.Phase.TRYING || write.kind.isTrial()) {
       finish(write);
     } else if (write.isOrphan(false)) {
       dropOrphan(write);
@@ -338,7 +366,7 @@ final class WritePhases {
 
   /** What is saved whole cannot wait on the way for merges to make room. */
   private void save(PendingWrite write, long diskBytesMax) {
-    if (write.terms.stage().isPresent()
+    if (write.kind.stage().isPresent()
         && write.onlyDeletes
         && write.hasNewPieces
         && write.stagedKeyBytes() > Math.max(LIGHT_BYTES, diskBytesMax)) {
@@ -384,21 +412,19 @@ final class WritePhases {
               ticket,
               piece.command(),
               isOnTrial ? Message.Try.Aim.JUDGE : Message.Try.Aim.WEIGH,
-              write.terms.holder()));
+              write.kind.holder()));
       return;
     }
     Message.Append append =
         new Message.Append(
             shard,
             write
-                .terms
+                .kind
                 .stage()
                 .map(stage -> Command.StagedWrite.encode(stage, piece.command().array()))
                 .orElse(piece.command()));
     boolean stagesOnlyKeys =
-        write.terms.stage().isPresent()
-            && write.onlyDeletes
-            && write.returnedBytes() <= LIGHT_BYTES;
+        write.kind.stage().isPresent() && write.onlyDeletes && write.returnedBytes() <= LIGHT_BYTES;
     boolean isSafe =
         write.needsTrial
             || shardWrite.isHeavy
@@ -430,7 +456,7 @@ final class WritePhases {
     toSave.ifPresent(writeAdmission::take);
     // Staged rows cause nothing in views, and so say nothing of their table.
     toSave
-        .filter(_ -> write.terms.stage().isEmpty())
+        .filter(_ -> write.kind.stage().isEmpty())
         .ifPresent(taken ->
             writeAdmission.noteRows(shardWrite.write.request().table().id(), taken.rowCount()));
     Cluster cluster = gatewayContext.cluster();
@@ -459,6 +485,10 @@ final class WritePhases {
   }
 
   void fail(PendingWrite write, RuntimeException error) {
+    write.open.values().stream()
+        .flatMapToLong(OptionalLong::stream)
+        .filter(ticket -> Optional.ofNullable(sent.get(ticket)).flatMap(Sent::toSave).isPresent())
+        .forEach(strays::add);
     withdraw(write);
     room.leave(write, true);
     write.result.completeExceptionally(error);

@@ -27,6 +27,7 @@ final class WriteRequests {
   private final Writes writes;
   private final Definitions definitions;
   private final String process;
+  private final Streams streams = new Streams();
   private final AtomicLong sequences = new AtomicLong();
 
   WriteRequests(
@@ -63,16 +64,25 @@ final class WriteRequests {
         state.finishedVersion(), 0, new LongColumn(new long[0]), write.mutation().rows());
   }
 
-  CompletableFuture<Saved> write(SplitWrite split, PendingWrite.Terms terms, Caller caller) {
-    return write(split, terms, split.request().mutation().onlyDeletes(), caller);
+  CompletableFuture<Saved> write(SplitWrite split, WriteKind kind, Caller caller) {
+    return write(split, kind, split.request().mutation().onlyDeletes(), caller);
   }
 
   /** A repeat is answered only once the rows that its first try has staged are in their table. */
   CompletableFuture<Saved> write(
-      SplitWrite split, PendingWrite.Terms terms, boolean onlyDeletes, Caller caller) {
+      SplitWrite split, WriteKind kind, boolean onlyDeletes, Caller caller) {
     CompletableFuture<Saved> settled = new CompletableFuture<>();
-    PendingWrite pending =
-        new PendingWrite(List.of(split), terms, onlyDeletes, caller, gatewayContext, settled);
+    boolean isStreamed = streams.arrived(split.id());
+    var _ = settled.whenComplete((_, _) -> streams.answered(split.id()));
+    PendingWrite pending;
+    try {
+      pending =
+          new PendingWrite(
+              List.of(split), kind, onlyDeletes, isStreamed, caller, gatewayContext, settled);
+    } catch (RuntimeException refusal) {
+      settled.completeExceptionally(refusal);
+      throw refusal;
+    }
     boolean mayWait = pending.isUncut() && pending.bytes <= Arrivals.WRITE_BYTES_MAX;
     state.startIn(caller.tenure(), settled, () -> writes.start(pending), mayWait);
     return settled.thenCompose(saved -> {
@@ -95,18 +105,17 @@ final class WriteRequests {
                 && commit.writes().stream().allMatch(write -> write.mutation().onlyDeletes()));
     Optional<PendingWrite.Defining> defining =
         commit.tables().map(tables -> defining(tables, caller));
-    PendingWrite.Terms terms =
-        new PendingWrite.Terms(
+    WriteKind kind =
+        new WriteKind.Commit(
             commit.naming(),
             defining,
             commit.isTrial(),
-            Optional.empty(),
             commit.staging().filter(_ -> commit.isTrial()).map(Database.Staging::id),
-            sealing,
-            sealing.isPresent());
+            sealing);
     CompletableFuture<Saved> rows = new CompletableFuture<>();
     PendingWrite pending =
-        new PendingWrite(splits, terms, onlyDeletes, caller, gatewayContext, rows);
+        new PendingWrite(
+            splits, kind, onlyDeletes, /* isStreamed= */ false, caller, gatewayContext, rows);
     CompletableFuture<Saved> result =
         defining.map(definition -> followedBy(rows, definition)).orElse(rows);
     state.startIn(

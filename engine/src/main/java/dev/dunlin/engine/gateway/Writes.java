@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Shortage;
@@ -11,8 +12,10 @@ import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +91,7 @@ final class Writes {
     }
     boolean isExcused = cluster == null || stalls.excuse(gatewayContext.nowMillis());
     // Those that fill the queue may be waiting for this very write.
-    if (!write.terms.continues()
+    if (!write.kind.continues()
         && (held.heldBytes() > gatewayContext.memory.heldWriteBytesMax()
             || (cluster != null && cluster.isBehindWithCheckpoints()))) {
       if (!isExcused) {
@@ -129,10 +132,36 @@ final class Writes {
   }
 
   private boolean hasRoom(Cluster cluster) {
-    return !cluster.isShortOf(Shortage.RECENT)
-        && !phases.batcher.hasAbandonedWrites()
-        && writeAdmission.fitsOnDisk(cluster.diskRoomBytes(), cluster.bytesCausedByRow())
-        && writeAdmission.hasRoom(cluster.bytesCausedByRow());
+    return lackOfRoom(cluster).isEmpty();
+  }
+
+  private Optional<WriteWaits.Cause> lackOfRoom(Cluster cluster) {
+    if (cluster.isShortOf(Shortage.RECENT)) {
+      return Optional.of(WriteWaits.Cause.MEMORY);
+    } else if (phases.batcher.hasAbandonedWrites()) {
+      return Optional.of(WriteWaits.Cause.EARLIER_WRITE);
+    } else if (!writeAdmission.fitsOnDisk(cluster.diskRoomBytes(), cluster.bytesCausedByRow())) {
+      return Optional.of(WriteWaits.Cause.DISK);
+    }
+    return writeAdmission.hasRoom(cluster.bytesCausedByRow())
+        ? Optional.empty()
+        : Optional.of(WriteWaits.Cause.BACKLOG);
+  }
+
+  /** Takes each write to have waited for so long for what it waits for now. */
+  void noteWaits(long millis) {
+    Cluster cluster = gatewayContext.cluster();
+    if (cluster == null) {
+      gatewayContext.writeWaits.add(WriteWaits.Cause.OUTAGE, millis * pending.size());
+      return;
+    }
+    Set<PendingWrite> withoutRoom = new HashSet<>(queued);
+    paused.forEach(step -> withoutRoom.add(step.write()));
+    WriteWaits.Cause lack = lackOfRoom(cluster).orElse(WriteWaits.Cause.BACKLOG);
+    for (PendingWrite write : pending) {
+      gatewayContext.writeWaits.add(
+          withoutRoom.contains(write) ? lack : phases.waitOf(write), millis);
+    }
   }
 
   /** Pieces keep their names, so one that was logged before is not applied again. */
@@ -141,6 +170,7 @@ final class Writes {
     writeAdmission.allowBacklog(gatewayContext.nowMillis());
     registrations.resend();
     paused.clear();
+    phases.strays.clear();
     for (PendingWrite write : List.copyOf(pending)) {
       write.queuedAtMillis = gatewayContext.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
@@ -233,7 +263,7 @@ final class Writes {
                 : WriteErrors.barred(cluster));
       } else if (write.phase == PendingWrite.Phase.QUEUED
           && cluster != null
-          && !write.terms.continues()
+          && !write.kind.continues()
           && now - write.queuedAtMillis > roomWaitMillis(write, now)) {
         shedding.refusedOne(now);
         phases.fail(write, WriteErrors.overloaded());
@@ -250,7 +280,7 @@ final class Writes {
         Paused next = paused.removeFirst();
         PendingWrite write = next.write();
         // The step of a large write can stop anywhere, and so leaves the reserve to deletes.
-        if (write.terms.continues() && isBarred(write, cluster)) {
+        if (write.kind.continues() && isBarred(write, cluster)) {
           phases.fail(write, WriteErrors.barred(cluster));
         } else if (outgrowsMemory(write, cluster)) {
           phases.fail(

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A gateway on a grid of several hops, whose next epoch has a round of the write route. */
+/** A gateway on a grid of several hops, which has just had a write. */
 class WriteBatcherTest {
   private static final long EPOCH = 7;
 
@@ -50,7 +50,7 @@ class WriteBatcherTest {
   }
 
   @BeforeEach
-  void requestTheRoute() {
+  void endTheLull() {
     List<Member> members =
         IntStream.rangeClosed(1, 4)
             .mapToObj(n -> new Member(new NodeId(n), "node" + n, "machine" + n, "zone"))
@@ -61,7 +61,6 @@ class WriteBatcherTest {
     Message.Offer offer = (Message.Offer) gateway.sent.remove();
     gateway.writes.written(new Message.Written(offer.ticket(), RoutedOutcome.usual(1)));
     assertThat(first).isCompleted();
-    assertThat(batcher.requestRoute()).isTrue();
   }
 
   @Test
@@ -79,6 +78,26 @@ class WriteBatcherTest {
     batcher.answered(EPOCH, EPOCH, List.of());
     gateway.writes.finished(EPOCH);
     assertThat(gateway.sent).hasSize(1);
+  }
+
+  @Test
+  void noWriteOnTheRoutePassesAPieceThatWasGivenUp() {
+    gateway.nowMillis += 2_000;
+    CompletableFuture<Database.Saved> stuck = put();
+    Message.Offer stray = (Message.Offer) gateway.sent.remove();
+    gateway.nowMillis += 61_000;
+    gateway.writes.tick();
+    assertThat(stuck).isCompletedExceptionally();
+    for (int count = 0; count < 2; count++) {
+      var _ = put();
+    }
+    assertThat(batcher.waitingCount()).isZero();
+
+    gateway.writes.written(new Message.Written(stray.ticket(), RoutedOutcome.usual(EPOCH)));
+    for (int count = 0; count < 2; count++) {
+      var _ = put();
+    }
+    assertThat(batcher.waitingCount()).isOne();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Mutation;
@@ -136,6 +137,17 @@ class LateGuestsTest {
     assertThat(console.countRows(on(guest), "SELECT * FROM t")).isEqualTo(rowCount + 4);
     assertThat(cluster.rosters().newest().number()).isGreaterThan(roster.number() + 3);
     assertThat(cluster.rosters().newest().routing()).isEqualTo(roster.routing());
+  }
+
+  @Test
+  void itsOwnWritesTellWhatTheyWaitFor() {
+    cluster.network().begin(lateness);
+    var _ = on(guest).write(nextRow(guest, ""), on(guest).caller().recheckedBy(() -> {}));
+    var _ = on(guest).write(nextRow(guest, ""));
+    console.scheduler.runFor(SECOND / 2);
+    assertThat(WriteWaits.Cause.values())
+        .filteredOn(cause -> on(guest).writeWaits().millis(cause) > 300)
+        .containsExactly(WriteWaits.Cause.HOST, WriteWaits.Cause.EPOCH);
   }
 
   @Test

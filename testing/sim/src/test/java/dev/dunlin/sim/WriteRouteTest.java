@@ -186,7 +186,7 @@ class WriteRouteTest {
     assertThat(count("t WHERE v = 2")).isEqualTo(KEYS);
   }
 
-  /** The victim has the round's rows, or has logged them, and nobody hears from it. */
+  /** The rows are logged, the victim may have judged them, and nobody hears from it. */
   @ParameterizedTest
   @ValueSource(ints = {Routes.WRITES, Routes.WRITE_OUTCOMES})
   void silenceInAnEndedTermAcknowledgesNothing(int route) {
@@ -200,6 +200,58 @@ class WriteRouteTest {
 
     checker.saved(write.id().orElseThrow(), write.table(), keysOf(write), console.await(answer));
     assertThat(count("t")).isEqualTo(KEYS);
+  }
+
+  /** Nobody repeats the write, so its rows can come only from the dead node's log. */
+  @Test
+  void aLoggedWriteOutlivesItsGatewayAndReachesEveryShard() {
+    Machine victim = nodes.getFirst().machine();
+    cluster.network().begin(new Network.Loss(victim, message -> isOn(Routes.WRITES, message)));
+    CompletableFuture<Database.Saved> answer = node(0).write(put("t", 0, KEYS, 1));
+    console.scheduler.runFor(300 * MILLISECOND);
+    assertThat(answer).isNotDone();
+    cluster.stop(victim, Cluster.Ending.RESET);
+    console.awaitUntil(() -> !cluster.isSeated(victim) && cluster.isServing());
+    assertThat(count("t")).isEqualTo(KEYS);
+  }
+
+  /** After the failover the grid brings the writes in another order. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 6})
+  void aReplayJudgesRacingWritesInTheirFirstOrder(int victim) {
+    console.outcomes(
+        IntStream.range(0, nodes.size())
+            .mapToObj(at -> node(at).write(put("t", 0, KEYS, at)))
+            .toList());
+    long winner =
+        (Long) console.read(node(2), "SELECT min(v) FROM t", false).rows().column(0).cell(0);
+    assertThat(count("t WHERE v = " + winner)).isEqualTo(KEYS);
+    cluster.stop(nodes.get(victim).machine(), Cluster.Ending.RESET);
+    console.awaitUntil(() -> !cluster.isSeated(nodes.get(victim).machine()) && cluster.isServing());
+    assertThat(count("t WHERE v = " + winner)).isEqualTo(KEYS);
+  }
+
+  @Test
+  void onOneHopOnlyAStreamOfBulkWritesWaitsForItsEpoch() {
+    Console small = Console.quick(3, Settings.DEFAULT.withEpochMillis(500), 1L << 30);
+    Checker audit = new Checker(small.cluster);
+    Database database = small.cluster.processes().getFirst().database();
+    small.define(database, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT)");
+    long startMicros = small.scheduler.nowMicros();
+    for (int count = 0; count < 5; count++) {
+      small.await(database.write(put("t", 0, KEYS, count)));
+    }
+    assertThat(small.scheduler.nowMicros() - startMicros).isLessThan(250 * MILLISECOND);
+
+    long recordsBefore = audit.inputRecordCount();
+    assertThat(
+            small.outcomes(
+                IntStream.range(0, 30)
+                    .mapToObj(count -> database.write(put("t", 0, KEYS, count)))
+                    .toList()))
+        .containsOnly(Console.DONE);
+    // In pieces, each write would have a record on three replicas of six shards.
+    assertThat(audit.inputRecordCount() - recordsBefore).isLessThan(4 * 18);
   }
 
   @ParameterizedTest
@@ -234,7 +286,7 @@ class WriteRouteTest {
   }
 
   @Test
-  void theRoundsEndOnceTheWritesHave() {
+  void theAnswersEndOnceTheWritesHave() {
     console.await(node(0).write(put("t", 0, KEYS, 1)));
     console.scheduler.runFor(5 * SECOND);
     AtomicInteger messages = new AtomicInteger();
@@ -243,7 +295,7 @@ class WriteRouteTest {
         .begin(
             new Network.Loss(
                 nodes.getFirst().machine(),
-                message -> isOn(Routes.WRITES, message) && messages.incrementAndGet() < 0));
+                message -> isOn(Routes.WRITE_OUTCOMES, message) && messages.incrementAndGet() < 0));
 
     assertThat(count("t")).isEqualTo(KEYS);
     assertThat(messages).hasValue(0);

@@ -7,11 +7,11 @@ import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Sends a guest's writes for the write route to its host, in one session. They go in numbered
- * batches, each of which the host puts in whichever round comes next.
+ * batches, each of which the host logs with whichever close comes next.
  */
 final class BatchSender {
   private final Loop eventLoop;
@@ -22,7 +22,7 @@ final class BatchSender {
 
   private long nextBatch = 1;
   private long answeredBatch;
-  private long answeredEpoch;
+  private int heardCount;
   private long sentAtMillis = Long.MIN_VALUE / 2;
   private int unansweredCount;
   private boolean isQueued;
@@ -64,20 +64,19 @@ final class BatchSender {
     return isQueued || unansweredCount > 0;
   }
 
-  /** Gives the epoch of an answered round with a batch that was sent after this call, or 0. */
-  LongSupplier nextAnsweredEpoch() {
+  /** Gives how many members are known to have heard of a batch that was sent after this call. */
+  IntSupplier heardCountFromNow() {
     long batch = nextBatch;
-    return () -> answeredBatch >= batch ? answeredEpoch : 0;
+    return () -> answeredBatch >= batch ? heardCount : 0;
   }
 
   void answered(ToGuest.Answered answer) {
-    List<RoutedOutcome> unusual =
-        answer.unusual().stream().flatMap(each -> RoutedOutcome.allIn(each).stream()).toList();
+    List<RoutedOutcome> unusual = RoutedOutcome.allIn(answer.unusual());
     unansweredCount -= answer.batches().size();
     for (long batch : answer.batches()) {
       if (batch > answeredBatch) {
         answeredBatch = batch;
-        answeredEpoch = answer.epoch();
+        heardCount = answer.heardCount();
       }
       batcher.answered(batch, answer.epoch(), unusual);
     }

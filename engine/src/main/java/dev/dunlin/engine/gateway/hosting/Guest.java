@@ -51,7 +51,7 @@ final class Guest {
   /** The first epoch whose barrier it neither has nor has been sent, or 0 until it has attached. */
   private long nextBarrier;
 
-  private ToHost.Progress progress = new ToHost.Progress(0, Long.MIN_VALUE, 0, false);
+  private ToHost.Progress progress = new ToHost.Progress(0, Long.MIN_VALUE, 0);
 
   /** The last that it was sent. */
   private @Nullable HostStatus status;
@@ -113,13 +113,13 @@ final class Guest {
     awaitsStatus = true;
   }
 
-  boolean requestsRoute() {
-    return progress.requestsRoute() || writes.waitingCount() > 0;
+  boolean hasBarrierOf(long epoch) {
+    return progress.current() > epoch;
   }
 
   /** Its clock, if it read that after the barrier of two epochs before this one. */
   Optional<Instant> clockFor(long epoch) {
-    return progress.current() >= epoch - 1
+    return hasBarrierOf(epoch - 2)
         ? Optional.of(Instant.ofEpochSecond(progress.clockSeconds()))
         : Optional.empty();
   }

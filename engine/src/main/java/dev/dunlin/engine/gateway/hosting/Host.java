@@ -16,7 +16,6 @@ import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
-import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.protocol.Tagged;
 import dev.dunlin.engine.replica.epoch.Gateways;
 import dev.dunlin.engine.replica.epoch.WriteRoute;
@@ -233,23 +232,15 @@ public final class Host implements Gateways {
     }
   }
 
-  /** Passes on the guests' parts of a round that has ended, and returns this node's own. */
+  /** Passes on the guests' parts of a feed's round that has ended, and returns this node's own. */
   public List<Section> share(int route, long epoch, List<Section> sections) {
-    for (Guest guest : guests.values()) {
-      Section.Target target = new Section.ToNode(guest.node);
-      List<Section> part = sections.stream().filter(each -> each.target().equals(target)).toList();
-      if (route != Routes.WRITE_OUTCOMES) {
-        guest.feed(route, epoch, part);
-      } else {
-        List<Long> batches = guest.writes.answered(epoch);
-        if (!batches.isEmpty()) {
-          guest.answer(new ToGuest.Answered(batches, epoch, part));
-        }
-      }
-    }
-    return sections.stream()
-        .filter(each -> !(each.target() instanceof Section.ToNode to) || to.node().equals(self))
-        .toList();
+    guests.values().forEach(guest -> guest.feed(route, epoch, partOf(guest.node, sections)));
+    return partOf(self, sections);
+  }
+
+  private static List<Section> partOf(NodeId node, List<Section> sections) {
+    Section.Target target = new Section.ToNode(node);
+    return sections.stream().filter(each -> each.target().equals(target)).toList();
   }
 
   /**
@@ -281,8 +272,13 @@ public final class Host implements Gateways {
   }
 
   @Override
-  public boolean requestRoute() {
-    return ownWriters.requestRoute() || guests.values().stream().anyMatch(Guest::requestsRoute);
+  public int guestCount() {
+    return (int) guests.values().stream().filter(Guest::isServing).count();
+  }
+
+  @Override
+  public int guestsPast(long epoch) {
+    return (int) guests.values().stream().filter(guest -> guest.hasBarrierOf(epoch)).count();
   }
 
   @Override
@@ -311,8 +307,14 @@ public final class Host implements Gateways {
   }
 
   @Override
-  public void answered(long batch, long epoch, List<RoutedOutcome> unusual) {
-    ownWriters.answered(batch, epoch, unusual);
+  public void answered(long epoch, int heardCount, List<Section> unusual) {
+    for (Guest guest : guests.values()) {
+      List<Long> batches = guest.writes.answered(epoch);
+      if (!batches.isEmpty()) {
+        guest.answer(new ToGuest.Answered(batches, epoch, heardCount, partOf(guest.node, unusual)));
+      }
+    }
+    ownWriters.answered(epoch, epoch, RoutedOutcome.allIn(partOf(self, unusual)));
   }
 
   private final class CheckpointReader implements Checkpoints.Reader<SortedMap<Long, List<Batch>>> {

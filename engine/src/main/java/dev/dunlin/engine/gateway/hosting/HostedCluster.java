@@ -27,7 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ public final class HostedCluster implements Cluster {
 
     /** See {@link Cluster#reachMajority}. */
     BooleanSupplier reachMajority(
-        Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, LongSupplier answeredEpoch);
+        Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, IntSupplier heardCount);
   }
 
   /** The host needs its clock, and answers it even if the end of the session was lost. */
@@ -263,10 +263,7 @@ public final class HostedCluster implements Cluster {
     unreportedBytes = 0;
     send(
         new ToHost.Progress(
-            link.takenCount(),
-            reportedEpoch,
-            environment.calendar().instant().getEpochSecond(),
-            gateway.writers().requestRoute()));
+            link.takenCount(), reportedEpoch, environment.calendar().instant().getEpochSecond()));
   }
 
   private void send(ToHost message) {
@@ -337,7 +334,7 @@ public final class HostedCluster implements Cluster {
     return out.reachMajority(
         this,
         batches.isDue() ? this::learnVersionWithAllSaved : this::askVersionWithAllSaved,
-        batches.nextAnsweredEpoch());
+        batches.heardCountFromNow());
   }
 
   @Override

@@ -39,8 +39,13 @@ sealed interface ToGuest {
   /** The guest was too far behind for some deliveries, of this epoch at the latest. */
   record Missed(long epoch) implements ToGuest {}
 
-  /** These batches of writes went in an epoch's round, which every shard has answered. */
-  record Answered(List<Long> batches, long epoch, List<Section> unusual) implements ToGuest {}
+  /**
+   * These batches of writes were logged in an epoch, and every shard has judged them.
+   *
+   * @param heardCount how many members have heard of that
+   */
+  record Answered(List<Long> batches, long epoch, int heardCount, List<Section> unusual)
+      implements ToGuest {}
 
   /** A definition has come since the guest checked this batch, so none of it was sent on. */
   record Returned(long batch) implements ToGuest {}
@@ -76,10 +81,11 @@ sealed interface ToGuest {
               .writeLong(epoch)
               .writeList(sections, SectionCodec::write);
       case AskNote(Message.Ask ask) -> ask.write(out.writeByte(5));
-      case Answered(List<Long> batches, long epoch, List<Section> unusual) ->
+      case Answered(List<Long> batches, long epoch, int heardCount, List<Section> unusual) ->
           out.writeByte(6)
               .writeList(batches, (batch, to) -> to.writeLong(batch))
               .writeLong(epoch)
+              .writeInt(heardCount)
               .writeList(unusual, SectionCodec::write);
       case Returned(long batch) -> out.writeByte(7).writeLong(batch);
       case Reply(Bytes message) -> out.writeByte(8).writeBytes(message.array());
@@ -102,7 +108,11 @@ sealed interface ToGuest {
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));
       case 5 -> new AskNote(Message.readQuestion(in));
       case 6 ->
-          new Answered(in.readList(WireReader::readLong), in.readLong(), SectionCodec.readAll(in));
+          new Answered(
+              in.readList(WireReader::readLong),
+              in.readLong(),
+              in.readInt(),
+              SectionCodec.readAll(in));
       case 7 -> new Returned(in.readLong());
       case 8 -> new Reply(new Bytes(in.readBytes()));
       default -> throw new MalformedException("unknown kind of message for a guest " + tag);

@@ -27,14 +27,13 @@ sealed interface ToHost {
    * @param takenCount how many of the host's messages it has taken
    * @param current the first epoch whose barrier it lacked when it read its clock
    */
-  record Progress(long takenCount, long current, long clockSeconds, boolean requestsRoute)
-      implements ToHost {}
+  record Progress(long takenCount, long current, long clockSeconds) implements ToHost {}
 
   /** Asks for a {@link ToGuest.Status} at once. */
   record Inquiry() implements ToHost {}
 
   /**
-   * A batch of writes for the next round of the write route.
+   * A batch of writes for the host to log with its next close.
    *
    * @param madeIn the epoch by whose catalog the guest has checked them
    * @param isConfirmed whether that catalog is known to be from after their arrival
@@ -65,8 +64,7 @@ sealed interface ToHost {
           out.writeByte(1)
               .writeLong(progress.takenCount())
               .writeLong(progress.current())
-              .writeLong(progress.clockSeconds())
-              .writeBoolean(progress.requestsRoute());
+              .writeLong(progress.clockSeconds());
       case Writes writes ->
           out.writeByte(2)
               .writeLong(writes.batch())
@@ -90,7 +88,7 @@ sealed interface ToHost {
     byte tag = in.readByte();
     return switch (tag) {
       case 0 -> new Attach(in.readLong(), in.readLong());
-      case 1 -> new Progress(in.readLong(), in.readLong(), in.readLong(), in.readBoolean());
+      case 1 -> new Progress(in.readLong(), in.readLong(), in.readLong());
       case 2 ->
           new Writes(
               in.readLong(),

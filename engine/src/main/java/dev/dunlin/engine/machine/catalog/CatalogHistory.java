@@ -220,6 +220,8 @@ public final class CatalogHistory {
         }
         case Command.OfPiece _,
             Command.RoutedWrites _,
+            Command.Forward _,
+            Command.Decline _,
             Command.Tick _,
             Command.Decide _,
             Command.Forget _ ->

@@ -16,6 +16,7 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.access.User;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -49,6 +50,8 @@ public sealed interface Command {
   byte LOAD = 70;
   byte CLOCK = 80;
   byte ROUTED_WRITES = 90;
+  byte FORWARD = 91;
+  byte DECLINE = 92;
   byte HORIZON = 81;
   byte RESTART_HORIZON = 82;
   byte HORIZON_BEHIND = 111;
@@ -118,6 +121,38 @@ public sealed interface Command {
    * @param shard the one that they were sent to. After a split, both halves have the record
    */
   record RoutedWrites(ShardId shard, List<RoutedRows> tables) implements Command {}
+
+  /**
+   * Writes of this shard's gateways, for any shards. Once the epoch has closed here, they go to
+   * their keys as {@link Forwarded} rows. They change nothing on this shard by themselves.
+   *
+   * @param point of the ring. After a split, only the half that holds it forwards them
+   * @param shards all that the ring had. A replay must cut the writes into the same pieces
+   * @param time by which their age is judged
+   * @param keys for each table, the columns of its primary key
+   */
+  record Forward(
+      long point,
+      List<ShardId> shards,
+      ClusterTime time,
+      List<RoutedRows> tables,
+      List<List<Integer>> keys)
+      implements Command {}
+
+  /**
+   * Which {@link Forwarded} pieces of this epoch the shard sends back unjudged. That depends on how
+   * far its owner has got, so it is logged, and every replay sends back the same.
+   *
+   * @param rowBytesMin for some tables, how wide the stored rows may be that a piece would replace
+   */
+  record Decline(boolean isOfAll, Map<RelationId, Long> rowBytesMin) implements Command {
+    public static final Decline NONE = new Decline(false, Map.of());
+    public static final Decline ALL = new Decline(true, Map.of());
+
+    boolean covers(RoutedRows rows, int row) {
+      return isOfAll || rows.rowBytesMaxAt(row) < rowBytesMin.getOrDefault(rows.table(), 0L);
+    }
+  }
 
   /** What the outcome of a piece must tell. */
   enum Report {
@@ -468,6 +503,14 @@ public sealed interface Command {
 
   static boolean isRoutedWrites(byte[] encoded) {
     return encoded[0] == ROUTED_WRITES;
+  }
+
+  static boolean isForward(byte[] encoded) {
+    return encoded[0] == FORWARD;
+  }
+
+  static boolean isDecline(byte[] encoded) {
+    return encoded[0] == DECLINE;
   }
 
   static boolean isDecide(byte[] encoded) {

@@ -42,6 +42,7 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.MutationCodec;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** The bytes of each {@link Command}, as logs store them. */
 final class CommandCodec {
@@ -138,6 +139,21 @@ final class CommandCodec {
           out.writeByte(Command.ROUTED_WRITES)
               .writeInt(routed.shard().number())
               .writeList(routed.tables(), RoutedRows::write);
+      case Command.Forward forward ->
+          out.writeByte(Command.FORWARD)
+              .writeLong(forward.point())
+              .writeInts(forward.shards().stream().map(ShardId::number).toList())
+              .writeLong(forward.time().earliestMicros())
+              .writeLong(forward.time().latestMicros())
+              .writeList(forward.tables(), RoutedRows::write)
+              .writeList(forward.keys(), (key, to) -> to.writeInts(key));
+      case Command.Decline decline ->
+          out.writeByte(Command.DECLINE)
+              .writeBoolean(decline.isOfAll())
+              .writeMap(
+                  new TreeMap<>(decline.rowBytesMin()),
+                  RelationId::write,
+                  (bytes, to) -> to.writeLong(bytes));
       case Cut _ -> out.writeByte(Command.CUT);
       case CatalogSnapshot _ -> out.writeByte(Command.RECAP);
       case Horizon horizon -> {
@@ -288,6 +304,15 @@ final class CommandCodec {
       case Command.FORMAT_4_FORGET -> new Forget(in.readLong(), in.readInt(), Arc.WHOLE, false);
       case Command.ROUTED_WRITES ->
           new RoutedWrites(new ShardId(in.readInt()), in.readList(RoutedRows::read));
+      case Command.FORWARD ->
+          new Command.Forward(
+              in.readLong(),
+              in.readInts().stream().map(ShardId::new).toList(),
+              new ClusterTime(in.readLong(), in.readLong()),
+              in.readList(RoutedRows::read),
+              in.readList(WireReader::readInts));
+      case Command.DECLINE ->
+          new Command.Decline(in.readBoolean(), in.readMap(RelationId::read, WireReader::readLong));
       case Command.CUT -> new Cut();
       case Command.HORIZON -> readHorizon(in, false);
       case Command.HORIZON_BEHIND -> readHorizon(in, true);

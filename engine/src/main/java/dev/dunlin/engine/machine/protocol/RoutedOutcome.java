@@ -50,7 +50,11 @@ public record RoutedOutcome(NodeId gateway, long ticket, ShardId shard, Outcome 
     return sections;
   }
 
-  public static List<RoutedOutcome> allIn(Section section) {
+  public static List<RoutedOutcome> allIn(List<Section> sections) {
+    return sections.stream().flatMap(section -> allIn(section).stream()).toList();
+  }
+
+  private static List<RoutedOutcome> allIn(Section section) {
     NodeId gateway = ((Section.ToNode) section.target()).node();
     Batch rows = section.rows();
     long[] tickets = ((LongColumn) rows.column(0)).values();

@@ -23,13 +23,16 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * The rows that many writes put into one table, as they travel on the write route and are logged.
  * After the table's columns, each row has its gateway, a ticket, and its write's idempotency key.
+ * The upper half of the gateway's cell is the logarithm of {@link #rowBytesMaxAt}.
  *
  * <p>A write's rows stay together and in order on every hop. So at a shard, each run of rows with
  * one gateway and ticket is one piece, which has all of that write's rows for the shard.
@@ -51,10 +54,11 @@ public record RoutedRows(RelationId table, Batch rows) {
     long[] tickets = new long[rows.size()];
     Object[] producers = new Object[rows.size()];
     long[] sequences = new long[rows.size()];
-    Arrays.fill(gateways, gateway.number());
+
     int from = 0;
     for (Put put : puts) {
       int to = from + put.rows().size();
+      Arrays.fill(gateways, from, to, widthClassOf(put.rows()) << Integer.SIZE | gateway.number());
       Arrays.fill(tickets, from, to, put.ticket());
       Arrays.fill(producers, from, to, put.id().producer());
       Arrays.fill(sequences, from, to, put.id().sequence());
@@ -71,6 +75,12 @@ public record RoutedRows(RelationId table, Batch rows) {
         new Section.ByKey(table.primaryKey()),
         Section.NO_FOLD,
         rows.withColumns(Lists.concat(rows.columns(), added)));
+  }
+
+  private static long widthClassOf(Batch rows) {
+    long cellBytes = RowBytes.of(rows) - RowBytes.of(rows.slice(0, 0));
+    return Long.numberOfTrailingZeros(
+        Long.highestOneBit(Message.Offer.rowBytesMaxFor(cellBytes, rows.size())));
   }
 
   /** Relays join the rows of one table, so all gateways must send them with these types. */
@@ -101,6 +111,36 @@ public record RoutedRows(RelationId table, Batch rows) {
       from = to;
     }
     return runs;
+  }
+
+  /**
+   * The pieces that begin at rows which pass a test, by gateway and ticket. The order in which they
+   * arrive depends on the grid, which a replay need not share.
+   */
+  RoutedRows inOrder(IntPredicate keepsPieceAt) {
+    int[] starts = pieceStarts();
+    int[] order =
+        IntStream.range(0, starts.length - 1)
+            .filter(piece -> keepsPieceAt.test(starts[piece]))
+            .boxed()
+            .sorted(
+                Comparator.<Integer, NodeId>comparing(piece -> gatewayAt(starts[piece]))
+                    .thenComparingLong(piece -> longAt(TICKET, starts[piece])))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    if (Arrays.equals(order, IntStream.range(0, starts.length - 1).toArray())) {
+      return this;
+    }
+    int[] places =
+        Arrays.stream(order)
+            .flatMap(piece -> IntStream.range(starts[piece], starts[piece + 1]))
+            .toArray();
+    return new RoutedRows(table, rows.gather(places, 0, places.length));
+  }
+
+  /** How wide the stored rows may be that this row's piece replaces with no trial. */
+  long rowBytesMaxAt(int row) {
+    return 1L << (longAt(GATEWAY, row) >>> Integer.SIZE);
   }
 
   /** The rows with only their table's columns. */
@@ -146,7 +186,11 @@ public record RoutedRows(RelationId table, Batch rows) {
         || longAt(GATEWAY, row) != longAt(GATEWAY, row - 1);
   }
 
-  private NodeId gatewayAt(int row) {
+  public long ticketAt(int row) {
+    return longAt(TICKET, row);
+  }
+
+  public NodeId gatewayAt(int row) {
     return new NodeId((int) longAt(GATEWAY, row));
   }
 

@@ -21,7 +21,7 @@ public final class Routes {
    */
   public static final int TABLE_STAGE = -1;
 
-  /** Carries the gateways' small writes to their shards, before the epoch closes. */
+  /** Carries the writes that were logged in an epoch to the shards of their keys. */
   public static final int WRITES = Integer.MIN_VALUE + SWITCH_ROUNDS_MAX;
 
   /** Tells the gateways that the shards have applied those, and which have ended unusually. */
@@ -40,9 +40,9 @@ public final class Routes {
     return route == WRITES || route == WRITE_OUTCOMES;
   }
 
-  /** Whether its rows are for the shards' operators, and so for every runner of a shard. */
+  /** Whether its rows are for the shards, and so for every runner of a shard. */
   public static boolean isForShards(int route) {
-    return route >= 0 || isOfSwitch(route);
+    return route >= 0 || isOfSwitch(route) || route == WRITES;
   }
 
   public static boolean isOfSwitch(int route) {

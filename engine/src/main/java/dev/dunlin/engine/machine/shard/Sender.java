@@ -52,14 +52,14 @@ final class Sender {
   /** Sends again what some shard lacks, over the connection that it has just taken up. */
   void resend(Connection next) {
     feeds.forEach(feed -> send(next, feed));
-    resend(next, sent.after(next.noneNeedThrough).iterator());
+    resend(next, sent.after(next.needs.noneNeedThrough()).iterator());
   }
 
   /** Sends to the other shards, and keeps it for those that may replay. */
   void exchange(int route, long epoch, List<Section> sections) {
     sent.add(route, epoch, sections);
     if (connection != null) {
-      send(connection, route, epoch, connection.needed(epoch, sections));
+      send(connection, route, epoch, connection.needs.of(epoch, sections));
     }
   }
 
@@ -93,7 +93,7 @@ final class Sender {
           to,
           exchangeMessage.route,
           exchangeMessage.epoch,
-          to.needed(exchangeMessage.epoch, sections));
+          to.needs.of(exchangeMessage.epoch, sections));
       workRows += PARCEL_COST_ROWS + sections.stream().mapToLong(each -> each.rows().size()).sum();
     }
     if (exchangeMessages.hasNext() && to.equals(newest)) {

@@ -61,7 +61,9 @@ public final class ShardWorker {
   public interface EventLoop {
     void reply(NodeId gateway, Message.Reply reply);
 
-    /** It has applied a {@link Command.RoutedWrites}, whose other pieces have the usual outcome. */
+    /**
+     * It has judged an epoch's {@link Forwarded} rows, whose other pieces have the usual outcome.
+     */
     default void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {}
 
     void finished(ShardId shard, long epoch);

@@ -1,12 +1,17 @@
 package dev.dunlin.engine.machine.shard;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.overlay.Shard;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -24,6 +29,10 @@ public final class ShardWrites {
   private final TableWrites tableWrites;
   private final LongSupplier openEpoch;
   private final BiConsumer<NodeId, Message.Reply> replies;
+
+  // For the shard's thread.
+  private Command.Decline decline = Command.Decline.NONE;
+  private long declinedEpoch;
 
   ShardWrites(
       Shard shard,
@@ -67,19 +76,37 @@ public final class ShardWrites {
     });
   }
 
-  /** The same for a {@link Command.RoutedWrites}. */
-  public void applyRouted(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
+  /** Replays a {@link Command.RoutedWrites}, which formats 7 and 8 logged where it was applied. */
+  public void applyRouted(byte[] command, long epoch, EpochCatalog epochCatalog) {
     turns.submit(() -> {
       tables.enter(epoch, epochCatalog);
       tableWrites.take(
-          (Command.RoutedWrites) Command.decode(command),
+          (Command.RoutedWrites) Command.decode(command), epoch, epochCatalog.catalog(), _ -> {});
+    });
+  }
+
+  public void decline(Command.Decline record, long epoch) {
+    turns.submit(() -> {
+      decline = record;
+      declinedEpoch = epoch;
+    });
+  }
+
+  /** Judges the rows of the write route. Call after all other inputs of their epoch. */
+  public void apply(Forwarded rows, long epoch, EpochCatalog epochCatalog) {
+    turns.submit(() -> {
+      tables.enter(epoch, epochCatalog);
+      if (epochCatalog.catalog().tableDates().hasRetention()) {
+        tableWrites.tick(new Command.Tick(rows.time(), List.of()), epoch, epochCatalog.catalog());
+      }
+      List<RoutedOutcome> declined = new ArrayList<>();
+      tableWrites.take(
+          rows.pieces(declinedEpoch == epoch ? decline : Command.Decline.NONE, declined::add),
           epoch,
           epochCatalog.catalog(),
-          unusual -> {
-            if (!replayed) {
-              turns.tellEventLoop(() -> eventLoop.judged(shard.id(), epoch, unusual));
-            }
-          });
+          unusual ->
+              turns.tellEventLoop(
+                  () -> eventLoop.judged(shard.id(), epoch, Lists.concat(declined, unusual))));
     });
   }
 
@@ -104,12 +131,17 @@ public final class ShardWrites {
 
   /** Whether a piece for this table may be logged with no trial. It queues nothing. */
   public boolean takesUntried(RelationId table, long rowBytesMax, EpochCatalog epochCatalog) {
+    return untriedRowBytesMin(table, epochCatalog) <= rowBytesMax;
+  }
+
+  /** The least {@code rowBytesMax} for which it {@link #takesUntried} a piece. */
+  public long untriedRowBytesMin(RelationId table, EpochCatalog epochCatalog) {
     boolean isOld =
         epochCatalog.catalog().find(table).isPresent()
             && epochCatalog.catalog().firstVersion(table) < epochCatalog.endOfOldWrites();
-    return (!isOld || tables.isMeasured(table))
-        && tables.widestRowBytes(table) <= rowBytesMax
-        && !tables.stagingTables.isAnyOn(table);
+    return (!isOld || tables.isMeasured(table)) && !tables.stagingTables.isAnyOn(table)
+        ? tables.widestRowBytes(table)
+        : Long.MAX_VALUE;
   }
 
   public void tryOut(Message.Try trial, long clockMicros, EpochCatalog epochCatalog) {

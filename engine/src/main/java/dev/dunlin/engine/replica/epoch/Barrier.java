@@ -30,7 +30,6 @@ import java.util.stream.IntStream;
  * @param nodesByClock how many owners' clocks showed each time of day
  * @param nodesByCost how many owners have each {@linkplain Straggling cost}
  * @param nodesByDigest how many owners have each digest of the epoch's rules
- * @param requestsRoute whether some gateway wants the {@link WriteRoute} in the next epoch
  */
 record Barrier(
     List<Bytes> notices,
@@ -39,14 +38,13 @@ record Barrier(
     NavigableMap<Long, Long> nodesByClock,
     NavigableMap<Long, Long> nodesByCost,
     Map<Long, Long> nodesByDigest,
-    boolean requestsRoute,
     Map<RelationId, HorizonSteps.Limit> horizonLimits,
     ReadAheadLane readAhead) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
   private static final int COSTS = 3;
-  private static final int ROUTE_REQUESTS = 9;
+
   private static final int DIGESTS = 116;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
@@ -77,10 +75,6 @@ record Barrier(
   /** One node's clock, in whole seconds so that the trees fold most of them to one row. */
   static Section clock(Instant now) {
     return counted(CLOCKS, now.getEpochSecond() * Timestamps.SECOND);
-  }
-
-  static Section routeRequest() {
-    return counted(ROUTE_REQUESTS, 0);
   }
 
   static Section cost(long cost) {
@@ -117,10 +111,10 @@ record Barrier(
     List<Bytes> notices = List.of();
     long storedCut = Long.MAX_VALUE;
     Map<Long, Long> shardsByShortages = new HashMap<>();
-    boolean requestsRoute = false;
+
     for (Section section : sections) {
-      requestsRoute |= section.lane() == ROUTE_REQUESTS;
-      if (section.lane() == ROUTE_REQUESTS || section.lane() == WaitReport.LANE) {
+
+      if (section.lane() == WaitReport.LANE) {
         continue;
       }
       Batch rows = section.rows();
@@ -164,7 +158,6 @@ record Barrier(
         nodesByClock,
         nodesByCost,
         nodesByDigest,
-        requestsRoute,
         horizonLimits,
         readAhead);
   }

@@ -16,7 +16,7 @@ import java.util.Map;
  * little, since the receivers' workers are busy with the same step meanwhile. See
  * journal/fewer-frames-and-wake-ups.md.
  *
- * <p>Only epochs with a round of the write route are held: those of a large cluster under load.
+ * <p>Only epochs in which this node has logged bulk writes are held: those of a cluster under load.
  */
 final class BatchingSender implements ShardWorker.ExchangeSender {
   /** A shard that is further behind is catching up, and its worker does not pause. */
@@ -46,15 +46,18 @@ final class BatchingSender implements ShardWorker.ExchangeSender {
     if (route != Routes.BARRIER && route != Routes.HANDSHAKE && !Routes.isOfWrites(route)) {
       workersEpoch = Math.max(workersEpoch, epoch);
     }
-    if (route == Routes.WRITES) {
+    if (route == Routes.WRITES && !sections.isEmpty()) {
       routedEpoch = epoch;
     }
     isHolding =
         epoch <= routedEpoch
             && epoch > routedEpoch - EPOCHS_BEHIND_MAX
             && workersEpoch >= epoch - 1;
-    // The round of writes comes before the epoch's close, so nothing could join it.
-    if (route == Routes.WRITES || route == Routes.HANDSHAKE || !isHolding) {
+    // The epoch's work begins only after these, so nothing could join them.
+    if (route == Routes.WRITES
+        || route == Routes.BARRIER
+        || route == Routes.HANDSHAKE
+        || !isHolding) {
       flush(shard);
       sender.send(shard, route, epoch, sections);
       return;

@@ -1,7 +1,5 @@
 package dev.dunlin.engine.replica.epoch;
 
-import static dev.dunlin.core.Invariants.check;
-
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
@@ -107,21 +105,6 @@ public final class Closer {
     }
   }
 
-  /** Logs what the write route has brought, in the epoch at which gateways will acknowledge it. */
-  void appendRouted(ShardId shard, long epoch, byte[] record) {
-    check(
-        log.openEpoch(shard) == epoch && !appender.isSetAside(epoch),
-        "the writes of epoch %d cannot be logged in epoch %d",
-        epoch,
-        log.openEpoch(shard));
-    appender.append(shard, record);
-  }
-
-  /** Whether a record for the open epoch would pass a write that came before it. */
-  boolean holdsBackWrites(ShardId shard) {
-    return reservations.holdsBackWrites(shard);
-  }
-
   /** Gives an epoch from which on none closes here, until the ticket is released. */
   public long reserve(Message.Reserve request) {
     long first = reservations.firstToPromise(request.shard(), log.openEpoch(request.shard()));
@@ -169,7 +152,7 @@ public final class Closer {
       pace.want(current);
     }
     int waitingWrites = gateways.waitingCount();
-    if (waitingWrites > 1) {
+    if (waitingWrites > 1 || writeRoute.isBusyIn(current)) {
       pace.wantInTime(current);
     } else if (waitingWrites == 1) {
       pace.want(current);
@@ -181,15 +164,7 @@ public final class Closer {
       boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
-    boolean due = dueAtMillis <= pace.nowMillis() || writeRoute.sentEpoch() == current;
-    if (due && writeRoute.isUnsent(current)) {
-      // The epoch takes no more of this node's writes, so the next one's time starts now.
-      pace.closed(current);
-      writeRoute.send(current, catalogHistory.epochCatalog().catalog());
-    }
-    if (due && writeRoute.holdsOpen(current)) {
-      return Long.MAX_VALUE;
-    }
+    boolean due = dueAtMillis <= pace.nowMillis();
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
       if (log.openEpoch(id) == current) {
@@ -207,13 +182,19 @@ public final class Closer {
         horizons
             .takeRecords()
             .forEach(step -> log.append(id, ControlRecords.toLog(ring.shard(id), step)));
+        if (!isSetAside) {
+          writeRoute
+              .takeRecords(id, current, expiry.time())
+              .forEach(record -> log.append(id, record.encode()));
+          writeRoute
+              .decline(id, current, reservations.holdsBackWrites(id))
+              .ifPresent(record -> log.append(id, record.encode()));
+        }
         if (appender.closeEpoch(id, unfinished)) {
           pace.want(current + 1);
         }
         reservations.opened(id, current + 1, piece -> appender.append(id, piece));
-        if (writeRoute.sentEpoch() != current) {
-          pace.closed(current);
-        }
+        pace.closed(current);
         piecesSinceClose = 0;
       }
     }

@@ -28,6 +28,8 @@ final class ControlRecords {
   static Optional<Bytes> fromLog(Shard shard, byte[] input) {
     if (Command.isOfPiece(input)
         || Command.isRoutedWrites(input)
+        || Command.isForward(input)
+        || Command.isDecline(input)
         || Command.isTick(input)
         || Command.isForget(input)) {
       return Optional.empty();

@@ -9,6 +9,7 @@ import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.Decisions;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
+import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
@@ -19,6 +20,7 @@ import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,6 +74,7 @@ public final class Epochs {
   private final Map<Long, Barrier> earlyBarriers = new HashMap<>();
   private @Nullable ResumePoint start;
   private @Nullable LogApplier replay;
+  private @Nullable Forwarding forwarding;
   private OptionalLong commonEpoch = OptionalLong.empty();
   private long memberCount;
   private Map<Long, Long> readAhead = Map.of();
@@ -108,7 +111,13 @@ public final class Epochs {
     expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
     diskFull = new DiskFullPolicy(catalogHistory, pace, resourcePressure, expiry, keptChanges);
     handshake = new Handshake(ring, localShards, spares, log, exchangeSender);
-    writeRoute = new WriteRoute(localShards, exchangeSender, gateways, this::canJudge);
+    writeRoute =
+        new WriteRoute(
+            ring,
+            localShards,
+            exchangeSender,
+            gateways,
+            (shard, epoch) -> replay != null && replay.hasReplayedBefore(shard, epoch));
     closer =
         new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
     adopt(ring.roster());
@@ -280,13 +289,23 @@ public final class Epochs {
     }
   }
 
+  /** Takes the writes that all logs have forwarded in an epoch, for each of this node's shards. */
+  public void writesArrived(long epoch, List<List<Section>> byShard) {
+    for (int index = 0; index < byShard.size(); index++) {
+      Forwarded rows = new Forwarded(localShards.owned().get(index).id(), byShard.get(index));
+      writeRoute.arrived(epoch, rows);
+      requireNonNull(replay).arrived(epoch, rows);
+    }
+  }
+
   /** Does all that can be done now, and says when to call again if nothing else happens. */
   public long advance() {
     handshake.advance();
     noteProgress();
-    if (replay == null) {
+    if (replay == null || forwarding == null) {
       return Long.MAX_VALUE;
     }
+    forwarding.advance();
     sources.forEach(
         (shard, source) -> source.advance((epoch, notices) -> sendBarrier(shard, epoch, notices)));
     replay.connect(exchangeSender);
@@ -295,10 +314,12 @@ public final class Epochs {
       localShards.saveDeltas();
     }
     replay.feed(Math.min(catalogHistory.current(), lastEpoch()));
+    long dueAtMillis = forwarding.isResending() ? pace.nowMillis() + 1 : Long.MAX_VALUE;
     if (!isActive) {
-      return Long.MAX_VALUE;
+      return dueAtMillis;
     }
-    if (replay.areAllConnected()) {
+    dueAtMillis = Math.min(dueAtMillis, writeRoute.advance(pace.nowMillis()));
+    if (replay.areAllConnected() && !forwarding.isResending()) {
       trim();
     }
     straggling.waited(pace.unfinishedMillis());
@@ -308,7 +329,7 @@ public final class Epochs {
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }
-    return closer.closeIfDue(finished());
+    return Math.min(dueAtMillis, closer.closeIfDue(finished()));
   }
 
   private void noteProgress() {
@@ -341,6 +362,9 @@ public final class Epochs {
           new BarrierSource(
               ring.shard(id), log.lookAhead(id, found.barriersAfter())::next, lastEpoch()));
     }
+    List<Shard> owned = localShards.owned().stream().map(each -> ring.shard(each.id())).toList();
+    forwarding = new Forwarding(ring, owned, log, exchangeSender, found, lastEpoch());
+    writeRoute.beginAfter(found.firstLive());
     pace.wantAtOnce(found.firstLive());
     if (isActive) {
       vetoOpenEpochs(found);
@@ -386,9 +410,7 @@ public final class Epochs {
       diskFull.followersShortages().forEach(bits -> part.add(Barrier.state(storedCut, bits)));
       part.add(Barrier.clock(calendar.instant()));
       gateways.guestClocksAt(epoch).forEach(clock -> part.add(Barrier.clock(clock)));
-      if (gateways.requestRoute()) {
-        part.add(Barrier.routeRequest());
-      }
+
       closer.horizons.report(epoch, expiry.time(), expiry.hasRoom()).ifPresent(part::add);
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
     }
@@ -413,12 +435,7 @@ public final class Epochs {
       if (catalogHistory.isCut(catalogHistory.current())) {
         pace.cutCalled();
       }
-      // Some nodes may have had an earlier barrier from the last term, with other requests.
-      if (barrier.requestsRoute()
-          && catalogHistory.current() > requireNonNull(start).firstLive()
-          && !catalogHistory.epochCatalog().isSetAside(catalogHistory.current())) {
-        writeRoute.requested(catalogHistory.current());
-      }
+
       closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
       closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
       readAhead = barrier.readAhead().slowestOf(ring.roster().shards().size());

@@ -1,10 +1,34 @@
 package dev.dunlin.engine.replica.epoch;
 
+import dev.dunlin.core.Section;
+import dev.dunlin.plan.Catalog;
 import java.time.Instant;
 import java.util.List;
 
 /** The gateways that take part in the epochs through this node: its own, and its guests'. */
-public interface Gateways extends WriteRoute.Writers {
+public interface Gateways {
+  /** See {@link WriteRoute.Writers#admitArrivals}. */
+  void admitArrivals();
+
+  /** How many writes wait for the {@link WriteRoute}. */
+  int waitingCount();
+
+  /** Gives up the waiting writes, for an epoch that this catalog governs. */
+  List<Section> take(long epoch, Catalog catalog);
+
+  /**
+   * Every shard has judged an epoch's writes.
+   *
+   * @param heardCount how many members have heard that they were logged
+   * @param unusual a section for each gateway that has an unusual outcome
+   */
+  void answered(long epoch, int heardCount, List<Section> unusual);
+
+  int guestCount();
+
+  /** How many guests have said that they have this epoch's barrier. */
+  int guestsPast(long epoch);
+
   /** The clocks of the guests that have read theirs lately enough for this epoch's barrier. */
   List<Instant> guestClocksAt(long epoch);
 }

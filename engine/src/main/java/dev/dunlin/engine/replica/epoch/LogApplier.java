@@ -6,6 +6,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
@@ -14,9 +15,13 @@ import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Opens the state that a node's shards lack, and feeds them from their logs. Old input and live
@@ -40,6 +45,10 @@ final class LogApplier {
   private final Handshake handshake;
   private final ResumePoint start;
   private final Set<ShardId> connected = new HashSet<>();
+
+  /** The rows of the write route, until their shard has got to the end of their epoch. */
+  private final Map<ShardId, NavigableMap<Long, Forwarded>> forwarded = new HashMap<>();
+
   private long repeatedEpochs;
 
   LogApplier(
@@ -80,6 +89,12 @@ final class LogApplier {
         && localShards.localShard(shard).closed() >= handshake.openEpoch(shard);
   }
 
+  /** The same for the writes before an epoch. */
+  boolean hasReplayedBefore(ShardId shard, long epoch) {
+    return hasAllSaved(shard)
+        || (isConnected(shard) && localShards.localShard(shard).closed() + 1 >= epoch);
+  }
+
   /** Each shard that has its state sends again what others lack, and goes on from its log. */
   void connect(ShardWorker.ExchangeSender exchangeSender) {
     if (areAllConnected()) {
@@ -100,6 +115,14 @@ final class LogApplier {
                 start.firstFed());
       }
     }
+  }
+
+  void arrived(long epoch, Forwarded rows) {
+    forwardedTo(rows.to()).put(epoch, rows);
+  }
+
+  private NavigableMap<Long, Forwarded> forwardedTo(ShardId shard) {
+    return forwarded.computeIfAbsent(shard, _ -> new TreeMap<>());
   }
 
   /** Gives the shards what their logs have, through this epoch. */
@@ -132,7 +155,7 @@ final class LogApplier {
               Step.Input.of(input, ring.roster().histories()).command().array(),
               epochCatalog,
               isReplayed);
-          if (!Command.isCut(input.payload())) {
+          if (!Command.isCut(input.payload()) && !Command.isDecline(input.payload())) {
             pace.tookInput();
           }
         }
@@ -143,10 +166,13 @@ final class LogApplier {
             return;
           }
           Optional<Step.Close> close =
-              Step.Close.of(epoch, localShard.hasPrepares(), catalogHistory);
+              Optional.ofNullable(forwardedTo(id).get(epoch))
+                  .flatMap(
+                      rows -> Step.Close.of(epoch, localShard.hasPrepares(), rows, catalogHistory));
           if (close.isEmpty()) {
             return;
           }
+          forwardedTo(id).headMap(epoch, true).clear();
           localShard.close(epochCatalog, close.get());
         }
       }

@@ -1,68 +1,83 @@
 package dev.dunlin.engine.replica.epoch;
 
 import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Command;
-import dev.dunlin.engine.machine.protocol.Message;
-import dev.dunlin.engine.machine.protocol.Outcome;
+import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.engine.machine.protocol.RoutedRows;
 import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.shard.ShardWorker;
-import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Carries the small writes of all gateways to their shards in one round of the trees for each
- * epoch, in one routing term. Sent one by one, each of their rows would cost two messages on every
- * hop and a log record.
+ * Saves the bulk writes of a node's gateways with one record for each epoch, in one routing term.
+ * Sent one by one, each of their pieces would cost two messages on every hop, and a record.
  *
  * <pre>
- * requested   some gateway has asked for the route in the last epoch's barrier
- * sent        the epoch is due, and this node has sent its gateway's writes, or that it has none
- * logged      it has all gateways' rows for its shards, and has logged them. The epoch may close
- * answered    all shards have applied what they logged, and have sent every unusual outcome
+ * logged      in one of this node's logs, with the epoch's close
+ * forwarded   the close is committed, and the rows go to their keys ({@link Forwarding})
+ * judged      a shard has the rows of all logs, and applies them at the end of the epoch
+ * answered    all shards have judged, and have sent every unusual outcome
  * </pre>
  *
  * <p>A gateway that then has heard nothing of a write acknowledges it at that epoch. That is safe
- * because a round ends only on an exact cover. Every shard had the gateway's rows before it
- * answered, and it applies only what three replicas have synced. A round is dropped with its
- * routing term, and its writes are then sent again.
+ * because a round ends only on an exact cover: every shard had the rows before it answered, and a
+ * replay judges them alike. The answers are dropped with their routing term, but the rows are not.
+ * So a write that has no answer is unknown, and its gateway repeats it under the same key.
  */
 public final class WriteRoute {
-  /** What one gateway sends in a round. A relay's message holds that of many. */
+  /** What one gateway has logged in an epoch. A relay's message holds that of many. */
   public static final long GATEWAY_BYTES_MAX = 4 << 20;
 
   private static final int OUTCOMES_LANE = 0;
 
-  /** Its weights are the rows that gateways have sent, less those that shards have answered for. */
+  /** Its weights are the rows that were logged, less those that shards have answered for. */
   private static final int BALANCE_LANE = 1;
 
-  /** An epoch's rows for one shard take several records only past this size. */
+  /** Its weights count the members that have heard of the epoch's close on every shard. */
+  private static final int HEARD_LANE = 2;
+
+  /** An epoch's rows take several records only past this size. */
   private static final long RECORD_BYTES = 2 << 20;
+
+  /** Fewer rows may be those of one client, which waits for its result. */
+  private static final int BUSY_ROWS_MIN = 64;
+
+  /** A host waits for its guests to hear of a close for this part of an epoch at most. */
+  private static final int GUEST_WAITS_IN_EPOCH = 6;
 
   /** This node's gateway. */
   public interface Writers {
-    /** Whether to ask, in a barrier, that the next epoch have a round. */
-    boolean requestRoute();
-
-    /** Takes in the writes that came without waking the event loop. Call just before a round. */
+    /** Takes in the writes that came without waking the event loop. Call just before a take. */
     void admitArrivals();
 
-    /** How many writes wait for a round. */
+    /** How many writes wait to be logged. */
     int waitingCount();
 
     /** Gives up the waiting writes as a batch, which an owner numbers by its epoch. */
@@ -72,64 +87,69 @@ public final class WriteRoute {
     void answered(long batch, long epoch, List<RoutedOutcome> unusual);
   }
 
-  /** Says whether a shard would apply a record of an epoch with no long wait. */
+  /** Says whether a shard would judge an epoch's rows with no long wait. */
   interface Readiness {
     boolean canJudge(ShardId shard, long epoch);
   }
 
   private record ShardEpoch(ShardId shard, long epoch) {}
 
-  /** A shard's answer for one epoch, until its worker has applied all the records. */
+  /** A shard's answer for one epoch, until it is sent. */
   private static final class Answer {
     final List<RoutedOutcome> unusual = new ArrayList<>();
     long rowBalance;
-    int recordsLeft;
+    boolean isJudged;
+    long guestsDueAtMillis = Long.MAX_VALUE;
   }
 
+  private final Ring ring;
   private final LocalShards shards;
   private final ShardWorker.ExchangeSender sender;
-  private final Writers writers;
+  private final Gateways gateways;
   private final Readiness readiness;
-  private final Map<ShardEpoch, Answer> answers = new HashMap<>();
+  private final long guestWaitMillis;
+  private final Map<ShardEpoch, Answer> answers = new LinkedHashMap<>();
+  private final Set<ShardEpoch> declinedWhole = new HashSet<>();
   private final NavigableSet<Long> unanswered = new TreeSet<>();
 
-  private long requestedEpoch;
-  private long sentEpoch;
-  private long sentRows;
-  private long loggedEpoch;
+  /** The first epoch that may have writes of this term's gateways. */
+  private long firstEpoch = Long.MAX_VALUE;
+
+  private long busyEpoch = Long.MIN_VALUE;
   private long answeredEpoch;
+  private int heardCount;
+  private Catalog searched = CatalogVersion.EMPTY;
+  private List<RelationId> tables = List.of();
 
   WriteRoute(
-      LocalShards shards, ShardWorker.ExchangeSender sender, Writers writers, Readiness readiness) {
+      Ring ring,
+      LocalShards shards,
+      ShardWorker.ExchangeSender sender,
+      Gateways gateways,
+      Readiness readiness) {
+    this.ring = ring;
     this.shards = shards;
     this.sender = sender;
-    this.writers = writers;
+    this.gateways = gateways;
     this.readiness = readiness;
+    guestWaitMillis = Sizing.epochMillis(ring.roster()) / GUEST_WAITS_IN_EPOCH;
   }
 
-  /** This epoch has a round. Every node must find the same, or the round would never end. */
-  void requested(long epoch) {
-    requestedEpoch = epoch;
+  /** Earlier epochs may have records of another term, and so of another ring. */
+  void beginAfter(long epoch) {
+    firstEpoch = epoch + 1;
   }
 
-  /** Whether this node has yet to send its part of the epoch's round. */
-  boolean isUnsent(long epoch) {
-    return requestedEpoch == epoch && sentEpoch < epoch;
+  /** How many members have heard from this node since it had this epoch open, by the last round. */
+  public int heardSince(long epoch) {
+    return answeredEpoch >= epoch ? heardCount : 0;
   }
 
-  /** Whether rows of the epoch's round may still come, so that it must stay open. */
-  boolean holdsOpen(long epoch) {
-    return requestedEpoch == epoch && loggedEpoch < epoch;
-  }
-
-  /** The last epoch for which this node has sent its writes. */
-  public long sentEpoch() {
-    return sentEpoch;
-  }
-
-  /** Every owner has heard what this node sent for this epoch. */
-  public long answeredEpoch() {
-    return answeredEpoch;
+  /**
+   * Whether bulk writes keep coming, on any node. The last epoch's rows may still be on their way.
+   */
+  boolean isBusyIn(long epoch) {
+    return busyEpoch >= epoch - 2;
   }
 
   /** The trees must not forget a round of this epoch or a later one, even after a checkpoint. */
@@ -137,125 +157,155 @@ public final class WriteRoute {
     return unanswered.isEmpty() ? Long.MAX_VALUE : unanswered.first();
   }
 
-  void send(long epoch, Catalog catalog) {
-    writers.admitArrivals();
-    sentEpoch = epoch;
-    unanswered.add(epoch);
-    List<Section> sections = writers.take(epoch, catalog);
-    sentRows = sections.stream().mapToLong(section -> section.rows().size()).sum();
-    for (LocalShard shard : shards.owned()) {
-      sender.send(shard.id(), Routes.WRITES, epoch, sections);
-      sections = List.of();
+  /** The records for the waiting writes, to be logged in this shard just before its close. */
+  List<Command.Forward> takeRecords(ShardId shard, long epoch, ClusterTime time) {
+    // The node's shards take turns, so that their followers share the work.
+    if (epoch < firstEpoch
+        || !shard.equals(shards.owned().get((int) (epoch % shards.owned().size())).id())) {
+      return List.of();
     }
-  }
-
-  /** Logs what all gateways have sent for each of this node's shards. */
-  public void log(long epoch, List<List<Section>> byShard, Closer closer) {
-    check(epoch == sentEpoch, "the writes of epoch %d came in epoch %d", epoch, sentEpoch);
-    loggedEpoch = epoch;
-    for (int index = 0; index < byShard.size(); index++) {
-      ShardEpoch key = new ShardEpoch(shards.owned().get(index).id(), epoch);
-      Answer answer = new Answer();
-      answer.rowBalance = index == 0 ? sentRows : 0;
-      List<RoutedRows> taken = new ArrayList<>();
-      for (Section section : byShard.get(index)) {
-        RoutedRows rows = RoutedRows.of(section);
-        answer.rowBalance -= section.rows().size();
-        if (takes(key, rows) && !closer.holdsBackWrites(key.shard())) {
-          taken.addAll(rows.inRunsOf(RECORD_BYTES));
-        } else {
-          postpone(key.shard(), rows, answer);
-        }
-      }
-      for (List<RoutedRows> tables : inRecords(taken)) {
-        closer.appendRouted(
-            key.shard(), epoch, new Command.RoutedWrites(key.shard(), tables).encode());
-        answer.recordsLeft++;
-      }
-      answers.put(key, answer);
-      answerIfJudged(key, answer);
-    }
-  }
-
-  /** A shard has applied a record. Nobody waits for one of an earlier routing term. */
-  public void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {
-    ShardEpoch key = new ShardEpoch(shard, epoch);
-    Answer answer = answers.get(key);
-    if (answer != null) {
-      answer.unusual.addAll(unusual);
-      answer.recordsLeft--;
-      answerIfJudged(key, answer);
-    }
-  }
-
-  /** Takes what all shards have answered to this node. */
-  public void answered(long epoch, List<Section> sections) {
-    List<RoutedOutcome> unusual = List.of();
-    long rowBalance = 0;
-    for (Section section : sections) {
-      if (section.lane() == BALANCE_LANE) {
-        rowBalance = Arrays.stream(section.rows().weights()).sum();
-      } else {
-        unusual = RoutedOutcome.allIn(section);
-      }
-    }
-    // Silence would acknowledge a row that a bug had dropped on the way.
-    check(rowBalance == 0, "%d rows of epoch %d have reached no shard", rowBalance, epoch);
-    unanswered.remove(epoch);
-    answeredEpoch = Math.max(answeredEpoch, epoch);
-    writers.answered(epoch, epoch, unusual);
-  }
-
-  /**
-   * A shard that is catching up would hold up every acknowledgment. So it sends its pieces back, as
-   * it does those that must be tried first. Their gateways then send them one by one.
-   */
-  private boolean takes(ShardEpoch key, RoutedRows rows) {
-    Batch puts = rows.puts();
-    long cellBytes = RowBytes.of(puts) - RowBytes.of(puts.slice(0, 0));
-    return readiness.canJudge(key.shard(), key.epoch())
-        && shards
-            .worker(key.shard())
-            .writes()
-            .takesUntried(
-                rows.table(),
-                Message.Offer.rowBytesMaxFor(cellBytes, puts.size()),
-                shards.catalogHistory().epochCatalog());
-  }
-
-  private static void postpone(ShardId shard, RoutedRows rows, Answer answer) {
-    int[] starts = rows.pieceStarts();
-    for (int piece = 0; piece < starts.length - 1; piece++) {
-      answer.unusual.add(rows.answerAt(starts[piece], shard, new Outcome.Postponed()));
-    }
-  }
-
-  private static List<List<RoutedRows>> inRecords(List<RoutedRows> runs) {
-    List<List<RoutedRows>> records = new ArrayList<>(1);
+    gateways.admitArrivals();
+    List<Command.Forward> records = new ArrayList<>(1);
     long bytes = RECORD_BYTES;
-    for (RoutedRows run : runs) {
-      if (bytes >= RECORD_BYTES) {
-        records.add(new ArrayList<>());
-        bytes = 0;
+    for (Section section : gateways.take(epoch, shards.catalogHistory().epochCatalog().catalog())) {
+      for (RoutedRows run : RoutedRows.of(section).inRunsOf(RECORD_BYTES)) {
+        if (bytes >= RECORD_BYTES) {
+          List<ShardId> all = ring.roster().shards().stream().map(Shard::id).toList();
+          records.add(
+              new Command.Forward(
+                  ring.shard(shard).first(), all, time, new ArrayList<>(), new ArrayList<>()));
+          bytes = 0;
+        }
+        records.getLast().tables().add(run);
+        records.getLast().keys().add(((Section.ByKey) section.target()).columns());
+        bytes += RowBytes.of(run.rows());
       }
-      records.getLast().add(run);
-      bytes += RowBytes.of(run.rows());
     }
     return records;
   }
 
-  private void answerIfJudged(ShardEpoch key, Answer answer) {
-    if (answer.recordsLeft > 0) {
+  /**
+   * What a shard sends back of an epoch's rows, to be logged just before its close. One that is
+   * catching up would hold up every acknowledgment, so it sends back all. Other pieces must be
+   * tried first. Their gateways then send them one by one.
+   *
+   * @param holdsBackWrites whether the rows would pass a write that came before them
+   */
+  Optional<Command.Decline> decline(ShardId shard, long epoch, boolean holdsBackWrites) {
+    if (holdsBackWrites || !readiness.canJudge(shard, epoch)) {
+      declinedWhole.add(new ShardEpoch(shard, epoch));
+      return Optional.of(Command.Decline.ALL);
+    }
+    EpochCatalog rules = shards.catalogHistory().epochCatalog();
+    Map<RelationId, Long> rowBytesMin = new HashMap<>();
+    for (RelationId table : tablesOf(rules.catalog())) {
+      long bytes = shards.worker(shard).writes().untriedRowBytesMin(table, rules);
+      if (bytes > 0) {
+        rowBytesMin.put(table, bytes);
+      }
+    }
+    return rowBytesMin.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Command.Decline(false, rowBytesMin));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+  private List<RelationId> tablesOf(Catalog catalog) {
+    if (catalog != searched) {
+      searched = catalog;
+      tables =
+          catalog.relations().stream()
+              .filter(Relation.Table.class::isInstance)
+              .map(Relation::id)
+              .toList();
+    }
+    return tables;
+  }
+
+  /** All shards learn alike whether an epoch has rows, and so whether it has a round of answers. */
+  void arrived(long epoch, Forwarded rows) {
+    ShardEpoch key = new ShardEpoch(rows.to(), epoch);
+    boolean isDeclined = declinedWhole.remove(key);
+    if (epoch < firstEpoch || rows.totalRowCount() == 0) {
       return;
     }
-    answers.remove(key);
-    List<Section> sections =
-        new ArrayList<>(RoutedOutcome.toSections(OUTCOMES_LANE, answer.unusual));
-    if (answer.rowBalance != 0) {
-      Batch balance =
-          new Batch(List.of(new LongColumn(new long[1])), new long[] {answer.rowBalance});
-      sections.add(new Section(BALANCE_LANE, new Section.EveryNode(), 0, balance));
+    busyEpoch = rows.totalRowCount() >= BUSY_ROWS_MIN ? Math.max(busyEpoch, epoch) : busyEpoch;
+    Answer answer = new Answer();
+    answer.rowBalance =
+        (ring.shard(rows.to()).holds(0) ? rows.totalRowCount() : 0) - rows.rowCount();
+    if (isDeclined) {
+      var _ = rows.pieces(Command.Decline.ALL, answer.unusual::add);
+      answer.isJudged = true;
     }
-    sender.send(key.shard(), Routes.WRITE_OUTCOMES, key.epoch(), sections);
+    answers.put(key, answer);
+    unanswered.add(epoch);
+  }
+
+  /** A shard has applied an epoch's rows. Nobody waits for those of an earlier routing term. */
+  public void judged(ShardId shard, long epoch, List<RoutedOutcome> unusual) {
+    Answer answer = answers.get(new ShardEpoch(shard, epoch));
+    if (answer != null && !answer.isJudged) {
+      answer.unusual.addAll(unusual);
+      answer.isJudged = true;
+    }
+  }
+
+  /**
+   * Sends the answers that are due, and says when to call again. The owners may be no majority, so
+   * each counts its guests that have the epoch's barrier. It waits a little for half of them. If
+   * too few are counted, acknowledgments wait for the next barrier instead.
+   */
+  long advance(long nowMillis) {
+    long dueAtMillis = Long.MAX_VALUE;
+    for (ShardEpoch key : List.copyOf(answers.keySet())) {
+      Answer answer = requireNonNull(answers.get(key));
+      boolean speaksForNode = key.shard().equals(shards.owned().getFirst().id());
+      int guestCount = speaksForNode ? gateways.guestsPast(key.epoch()) : 0;
+      if (shards.catalogHistory().current() > key.epoch()) {
+        answer.guestsDueAtMillis = Math.min(answer.guestsDueAtMillis, nowMillis + guestWaitMillis);
+      }
+      if (speaksForNode
+          && 2 * guestCount < gateways.guestCount()
+          && nowMillis < answer.guestsDueAtMillis) {
+        dueAtMillis = Math.min(dueAtMillis, answer.guestsDueAtMillis);
+      } else if (answer.isJudged) {
+        answers.remove(key);
+        List<Section> sections =
+            new ArrayList<>(RoutedOutcome.toSections(OUTCOMES_LANE, answer.unusual));
+        addCount(BALANCE_LANE, answer.rowBalance, sections);
+        addCount(HEARD_LANE, speaksForNode ? 1 + guestCount : 0, sections);
+        sender.send(key.shard(), Routes.WRITE_OUTCOMES, key.epoch(), sections);
+      }
+    }
+    return dueAtMillis;
+  }
+
+  /** Takes what all shards have answered to this node and its guests. */
+  public void answered(long epoch, List<Section> sections) {
+    // Silence would acknowledge a row that a bug had dropped on the way.
+    long rowBalance = countIn(BALANCE_LANE, sections);
+    check(rowBalance == 0, "%d rows of epoch %d have reached no shard", rowBalance, epoch);
+    unanswered.remove(epoch);
+    int heard = (int) countIn(HEARD_LANE, sections);
+    if (epoch > answeredEpoch) {
+      answeredEpoch = epoch;
+      heardCount = heard;
+    }
+    gateways.answered(
+        epoch, heard, sections.stream().filter(each -> each.lane() == OUTCOMES_LANE).toList());
+  }
+
+  private static void addCount(int lane, long count, List<Section> sections) {
+    if (count != 0) {
+      Batch row = new Batch(List.of(new LongColumn(new long[1])), new long[] {count});
+      sections.add(new Section(lane, new Section.EveryNode(), 0, row));
+    }
+  }
+
+  private static long countIn(int lane, List<Section> sections) {
+    return sections.stream()
+        .filter(section -> section.lane() == lane)
+        .flatMapToLong(section -> Arrays.stream(section.rows().weights()))
+        .sum();
   }
 }

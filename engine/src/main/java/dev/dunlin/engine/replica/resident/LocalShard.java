@@ -102,7 +102,9 @@ public final class LocalShard {
     if (Command.isOfPiece(command)) {
       worker.writes().apply(command, closed + 1, epochCatalog, replayed);
     } else if (Command.isRoutedWrites(command)) {
-      worker.writes().applyRouted(command, closed + 1, epochCatalog, replayed);
+      worker.writes().applyRouted(command, closed + 1, epochCatalog);
+    } else if (Command.isDecline(command)) {
+      worker.writes().decline((Command.Decline) Command.decode(command), closed + 1);
     } else if (Command.isTick(command)) {
       worker.writes().tick(command, epochCatalog);
     } else if (Command.isForget(command)) {
@@ -116,6 +118,9 @@ public final class LocalShard {
     hasRun = true;
     inputsTaken = 0;
     hasPrepares = false;
+    if (!close.forwarded().sections().isEmpty()) {
+      worker.writes().apply(close.forwarded(), closed + 1, epochCatalog);
+    }
     worker.close(++closed, epochCatalog, close.isCut(), close.winners(), close.widened());
     tap.took(this, close);
   }

@@ -8,6 +8,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.log.Entry;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.tree.SectionCodec;
@@ -32,26 +33,32 @@ public sealed interface Step {
   }
 
   /**
-   * The end of an epoch's inputs, with the attempts whose prepared pieces are to be applied, and
-   * the tables to which those add columns.
+   * The end of an epoch's inputs, with the attempts whose prepared pieces are to be applied, the
+   * tables to which those add columns, and the rows of the write route.
    */
-  record Close(long epoch, boolean isCut, List<Long> winners, List<RelationId> widened)
+  record Close(
+      long epoch, boolean isCut, List<Long> winners, List<RelationId> widened, Forwarded forwarded)
       implements Step {
     /**
      * The close of an epoch up to the current one. Empty if something was prepared in it and its
      * barrier has yet to come, since only that says which attempts count.
      */
-    public static Optional<Close> of(long epoch, boolean hasPrepares, CatalogHistory history) {
+    public static Optional<Close> of(
+        long epoch, boolean hasPrepares, Forwarded rows, CatalogHistory history) {
       boolean isCut = history.isCut(epoch);
       if (!hasPrepares
           && history.rulesAt(epoch).orElseThrow().catalog().preparedTables().isEmpty()) {
-        return Optional.of(new Close(epoch, isCut, List.of(), List.of()));
+        return Optional.of(new Close(epoch, isCut, List.of(), List.of(), rows));
       }
       return history.current() == epoch
           ? Optional.empty()
           : Optional.of(
               new Close(
-                  epoch, isCut, history.winnersOf(epoch).orElseThrow(), history.widenedIn(epoch)));
+                  epoch,
+                  isCut,
+                  history.winnersOf(epoch).orElseThrow(),
+                  history.widenedIn(epoch),
+                  rows));
     }
   }
 
@@ -71,7 +78,8 @@ public sealed interface Step {
           case Input input -> input.command().array().length;
           case Delivery delivery ->
               delivery.sections().stream().mapToLong(each -> each.rows().estimatedBytes()).sum();
-          case Close _, Barrier _, Finish _ -> 0L;
+          case Close close -> close.forwarded().bytes();
+          case Barrier _, Finish _ -> 0L;
         };
   }
 
@@ -80,10 +88,13 @@ public sealed interface Step {
     switch (this) {
       case Input input -> out.writeByte(0).writeBytes(input.command().array());
       case Close close ->
-          out.writeByte(1)
-              .writeBoolean(close.isCut())
-              .writeList(close.winners(), (winner, list) -> list.writeLong(winner))
-              .writeList(close.widened(), RelationId::write);
+          close
+              .forwarded()
+              .write(
+                  out.writeByte(1)
+                      .writeBoolean(close.isCut())
+                      .writeList(close.winners(), (winner, list) -> list.writeLong(winner))
+                      .writeList(close.widened(), RelationId::write));
       case Delivery delivery ->
           out.writeByte(2)
               .writeInt(delivery.route())
@@ -105,7 +116,8 @@ public sealed interface Step {
               epoch,
               in.readBoolean(),
               in.readList(WireReader::readLong),
-              in.readList(RelationId::read));
+              in.readList(RelationId::read),
+              Forwarded.read(in));
       case 2 -> new Delivery(epoch, in.readInt(), SectionCodec.readAll(in));
       case 3 -> new Barrier(epoch, in.readList(list -> new Bytes(list.readBytes())));
       case 4 -> new Finish(epoch);

@@ -6,6 +6,9 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Forwarded;
+import dev.dunlin.engine.machine.protocol.Routes;
+import dev.dunlin.engine.replica.epoch.Forwarder;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
@@ -13,7 +16,9 @@ import dev.dunlin.log.LogTail;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +59,12 @@ final class OwnSteps implements StepSource {
     final LogTail tail;
     final Backlog backlog;
 
-    /** Taken from the tail, but it waits for a barrier. */
+    final Forwarder forwarder = new Forwarder();
+
+    /** The rows of the write route, until their epoch's close is filed. */
+    final NavigableMap<Long, Forwarded> forwarded = new TreeMap<>();
+
+    /** Taken from the tail, but it waits for a barrier or for those rows. */
     @Nullable Entry held;
 
     boolean hasPrepares;
@@ -126,12 +136,23 @@ final class OwnSteps implements StepSource {
     if (present == null) {
       return null;
     }
-    Entry entry = present.held == null ? present.tail.next() : present.held;
+    Entry entry = present.held == null ? next(present) : present.held;
     while (entry != null && tryToFile(entry, present)) {
-      entry = present.tail.next();
+      entry = next(present);
     }
     present.held = entry;
     return present.backlog;
+  }
+
+  /** It forwards the logged writes as soon as it reads their close, as the owner does. */
+  private @Nullable Entry next(Reading from) {
+    Entry entry = from.tail.next();
+    if (entry != null) {
+      from.forwarder
+          .take(entry, shard, ring)
+          .ifPresent(sections -> trees.send(Routes.WRITES, entry.epoch(), sections));
+    }
+    return entry;
   }
 
   private boolean tryToFile(Entry entry, Reading into) {
@@ -148,14 +169,16 @@ final class OwnSteps implements StepSource {
       }
       case Entry.Close _ -> {
         into.hasSkippedBarriers |= catalogHistory.barrierOf(epoch - 1).isEmpty();
+        Forwarded rows = into.forwarded.get(epoch);
         Optional<Step.Close> close =
-            into.hasSkippedBarriers || epoch > catalogHistory.current()
+            rows == null || into.hasSkippedBarriers || epoch > catalogHistory.current()
                 ? Optional.empty()
-                : Step.Close.of(epoch, into.hasPrepares, catalogHistory);
+                : Step.Close.of(epoch, into.hasPrepares, rows, catalogHistory);
         if (close.isEmpty()) {
           return false;
         }
         into.hasPrepares = false;
+        into.forwarded.headMap(epoch, true).clear();
         into.backlog.add(close.get(), nowMillis());
         into.backlog.noteClosed(epoch, nowMillis());
       }
@@ -164,10 +187,16 @@ final class OwnSteps implements StepSource {
   }
 
   private void take(Step.Delivery delivery) {
-    if (reading != null) {
-      reading.backlog.add(delivery, nowMillis());
-      canGoOn.run();
+    if (reading == null) {
+      return;
     }
+    if (delivery.route() == Routes.WRITES) {
+      reading.forwarded.putIfAbsent(
+          delivery.epoch(), new Forwarded(shard.id(), delivery.sections()));
+    } else {
+      reading.backlog.add(delivery, nowMillis());
+    }
+    canGoOn.run();
   }
 
   @Override
@@ -184,7 +213,12 @@ final class OwnSteps implements StepSource {
     } else if (reading.hasSkippedBarriers) {
       return Optional.of("this node has skipped the catalog of an epoch");
     }
-    return reading.backlog.gapMillis(nowMillis()) > GAP_MILLIS_MAX
+    Entry held = reading.held;
+    long routeGapMillis =
+        held == null || reading.forwarded.containsKey(held.epoch())
+            ? 0
+            : reading.backlog.lagMillis(held.epoch() - 1, nowMillis());
+    return Math.max(routeGapMillis, reading.backlog.gapMillis(nowMillis())) > GAP_MILLIS_MAX
         ? Optional.of("some rows for it were lost")
         : Optional.empty();
   }
@@ -196,6 +230,7 @@ final class OwnSteps implements StepSource {
       return;
     }
     Backlog backlog = reading.backlog;
+    reading.forwarded.headMap(backlog.droppedThrough(), true).clear();
     reading.heardThrough =
         trees.heardThrough(Math.max(reading.heardThrough, backlog.droppedThrough()));
     boolean isSuccessor = shard.successor().equals(Optional.of(self));

@@ -197,6 +197,9 @@ final class ShardReplica {
         }
       } else if (step instanceof Step.Close close) {
         localShard.close(epochCatalog, close);
+        if (close.forwarded().rowCount() > 0) {
+          readiness.tookWrite();
+        }
       }
       steps.popLogged();
     }

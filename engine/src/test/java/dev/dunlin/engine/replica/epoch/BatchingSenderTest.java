@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class BatchingSenderTest implements Loop, ShardWorker.ExchangeSender {
   private static final ShardId SHARD = new ShardId(1);
   private static final long HOLD_MILLIS = 10;
+  private static final List<Section> ROWS = List.of(Barrier.cost(1));
 
   private final List<Integer> sent = new ArrayList<>();
   private final Queue<Runnable> timers = new ArrayDeque<>();
@@ -23,10 +24,10 @@ class BatchingSenderTest implements Loop, ShardWorker.ExchangeSender {
   private long nowMillis;
 
   @Test
-  void theBarrierAndTheOutcomesLeaveWithTheFirstExchange() {
+  void theOutcomesLeaveWithTheFirstExchange() {
     assertThat(give(1, 0)).containsExactly(0);
     assertThat(give(2, Routes.WRITES, Routes.BARRIER, Routes.WRITE_OUTCOMES, 0))
-        .containsExactly(Routes.WRITES);
+        .containsExactly(Routes.WRITES, Routes.BARRIER);
     batching.flush(SHARD);
     assertThat(sent).containsExactly(Routes.WRITES, Routes.BARRIER, Routes.WRITE_OUTCOMES, 0);
   }
@@ -49,7 +50,7 @@ class BatchingSenderTest implements Loop, ShardWorker.ExchangeSender {
   private List<Integer> give(long epoch, int... routes) {
     sent.clear();
     for (int route : routes) {
-      batching.send(SHARD, route, epoch, List.of());
+      batching.send(SHARD, route, epoch, route == Routes.WRITES ? ROWS : List.of());
     }
     return sent;
   }

@@ -11,6 +11,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
@@ -40,7 +41,11 @@ class StreamTest {
   void theEpochThatWasOpenIsLeftOutButNotItsBarrier() {
     Step barrier = new Step.Barrier(11, List.of(new Bytes(new byte[] {7})));
     assertThat(
-            frame(input(11), new Step.Close(11, false, List.of(7L), List.of()), barrier, input(12))
+            frame(
+                    input(11),
+                    new Step.Close(11, false, List.of(7L), List.of(), Forwarded.NONE),
+                    barrier,
+                    input(12))
                 .steps())
         .containsExactly(barrier, input(12));
   }
@@ -49,7 +54,7 @@ class StreamTest {
   void framesThatComeLateOrTwiceAreTakenOnceAndInOrder() {
     ReplicaMessage.Frame first = frame(input(12));
     ReplicaMessage.Frame second =
-        frame(new Step.Close(12, true, List.of(7L), List.of()), input(13));
+        frame(new Step.Close(12, true, List.of(7L), List.of(), Forwarded.NONE), input(13));
     add(second, 100);
     add(second, 200);
     assertThat(backlog.peekLogged()).isNull();
@@ -64,7 +69,8 @@ class StreamTest {
       backlog.popLogged();
     }
     assertThat(taken)
-        .containsExactly(input(12), new Step.Close(12, true, List.of(7L), List.of()), input(13));
+        .containsExactly(
+            input(12), new Step.Close(12, true, List.of(7L), List.of(), Forwarded.NONE), input(13));
     assertThat(backlog.bytes()).isZero();
   }
 

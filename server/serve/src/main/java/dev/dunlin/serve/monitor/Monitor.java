@@ -5,6 +5,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Relation;
@@ -184,6 +185,15 @@ public final class Monitor {
               _ -> (double) database.versionWaits().ownMillis(step) / 1e3)
           .description("How long versions waited for this node, where it had their longest step")
           .tag("step", step.label())
+          .register(registry);
+    }
+    for (WriteWaits.Cause cause : WriteWaits.Cause.values()) {
+      FunctionCounter.builder(
+              "dunlin.write.wait.seconds",
+              this,
+              _ -> (double) database.writeWaits().millis(cause) / 1e3)
+          .description("How long this node's writes have waited, summed over all of them")
+          .tag("cause", cause.label())
           .register(registry);
     }
   }

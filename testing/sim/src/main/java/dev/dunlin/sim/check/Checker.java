@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -184,12 +185,19 @@ public final class Checker {
       Invariant.SAVED_MEANS_ON_THREE_DISKS.require(
           copies >= COPIES,
           () -> "key %s of %s is on %s disks at position %s".formatted(key, id, copies, position));
-      requireQuorum(
-          requireNonNull(disks.get(holdersOfLastSaved.getFirst())).piecesOf(id, epoch).stream()
+      // A write that was repeated through two nodes may be in two logs, of which one is enough.
+      Map<DiskAudit.Place, Set<Machine>> holdersByRecord = new LinkedHashMap<>();
+      disks.forEach((machine, disk) ->
+          disk.piecesOf(id, epoch).stream()
               .filter(piece -> hasKey(piece, table, key))
-              .findFirst()
-              .orElseThrow()
-              .place());
+              .forEach(piece ->
+                  holdersByRecord
+                      .computeIfAbsent(piece.place(), _ -> new LinkedHashSet<>())
+                      .add(machine)));
+      Invariant.SAVED_MEANS_ON_A_QUORUM.require(
+          holdersByRecord.entrySet().stream()
+              .anyMatch(record -> isOnQuorum(record.getKey(), record.getValue())),
+          () -> "key %s of %s is only on %s".formatted(key, id, holdersByRecord));
     }
     long last = known.firstEpochFrom(saved.version());
     if (disks.values().stream()
@@ -200,19 +208,19 @@ public final class Checker {
   }
 
   /** The record may have been committed in its own term, or in any later one. */
-  private void requireQuorum(DiskAudit.Place place) {
+  private boolean isOnQuorum(DiskAudit.Place place, Set<Machine> holders) {
     // A scripted test may have begun to check after that roster.
     Collection<Roster> later =
         rosters.isEmpty()
             ? List.of(cluster.rosters().newest())
             : rosters.tailMap(place.term()).values();
-    long zoneCount = holdersOfLastSaved.stream().map(Machine::zone).distinct().count();
+    long zoneCount = holders.stream().map(Machine::zone).distinct().count();
     Optional<Shard> committer =
         later.stream()
             .flatMap(roster ->
                 roster.shards().stream()
                     .filter(shard -> shard.active() && shard.id().lineage().contains(place.shard()))
-                    .filter(shard -> holdersOfLastSaved.size() >= shard.witnesses().quorum())
+                    .filter(shard -> holders.size() >= shard.witnesses().quorum())
                     .filter(shard ->
                         zoneCount
                             >= shard.group().stream()
@@ -220,12 +228,12 @@ public final class Checker {
                                 .distinct()
                                 .count()))
             .findFirst();
-    Invariant.SAVED_MEANS_ON_A_QUORUM.require(
-        committer.isPresent(), () -> "%s is only on %s".formatted(place, holdersOfLastSaved));
-    if (holdersOfLastSaved.size() < committer.orElseThrow().keepers().size()
+    if (committer.isPresent()
+        && holders.size() < committer.orElseThrow().keepers().size()
         && committer.orElseThrow().witnesses().quorum() > 0) {
       tally("rows saved before all keepers of a wide log had them");
     }
+    return committer.isPresent();
   }
 
   /** How many input records all machines have synced, each counted on every keeper. */
@@ -233,14 +241,14 @@ public final class Checker {
     return disks.values().stream().mapToLong(DiskAudit::inputCount).sum();
   }
 
-  /** Where its shard's log first has a key of an acknowledged write, at that position. */
+  /** When its shard first judges a key of an acknowledged write, at that position. */
   public long logIndexOf(WriteId id, Relation.Table table, Row key, long position) {
     disks.values().forEach(DiskAudit::catchUp);
     long epoch = numbering().firstEpochFrom(position);
     return disks.values().stream()
         .flatMap(disk -> disk.piecesOf(id, epoch).stream())
         .filter(piece -> hasKey(piece, table, key))
-        .mapToLong(piece -> piece.place().index())
+        .mapToLong(DiskAudit.Piece::order)
         .min()
         .orElseThrow(() ->
             Invariant.SAVED_MEANS_ON_THREE_DISKS.violated(

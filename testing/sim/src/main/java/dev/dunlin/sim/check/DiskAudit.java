@@ -36,12 +36,15 @@ final class DiskAudit {
   private static final int CHECKSUM_AT = 56;
   private static final int INPUT = 1;
 
+  /** Forwarded rows are judged after their shard's own records, by gateway and ticket. */
+  private static final long ROUTED_PLACES = 1L << 40;
+
   private record Logged(WriteId id, long epoch) {}
 
   /**
-   * Some rows of a write, their record's place in its shard's log, and the way by which they came.
+   * Some rows of a write, their record, their turn on their shard, and the way by which they came.
    */
-  record Piece(Place place, Batch rows, boolean isRouted) {}
+  record Piece(Place place, long order, Batch rows, boolean isRouted) {}
 
   /** A record's shard, the roster that began the term in which it was made, and its index. */
   record Place(ShardId shard, long term, long index) {}
@@ -134,14 +137,21 @@ final class DiskAudit {
     if (command instanceof Command.Prepare prepare) {
       note(prepare.piece(), file, epoch, place);
     } else if (command instanceof Command.Write write) {
-      note(file, new Logged(write.id(), epoch), new Piece(place, write.mutation().rows(), false));
-    } else if (command instanceof Command.RoutedWrites routed) {
-      for (RoutedRows rows : routed.tables()) {
+      note(
+          file,
+          new Logged(write.id(), epoch),
+          new Piece(place, place.index(), write.mutation().rows(), false));
+    } else if (command instanceof Command.Forward forward) {
+      for (RoutedRows rows : forward.tables()) {
         for (int row = 0; row < rows.rows().size(); row++) {
           note(
               file,
               new Logged(rows.idAt(row), epoch),
-              new Piece(place, rows.puts().slice(row, row + 1), true));
+              new Piece(
+                  place,
+                  ROUTED_PLACES * (1L + rows.gatewayAt(row).number()) + rows.ticketAt(row),
+                  rows.puts().slice(row, row + 1),
+                  true));
         }
       }
     } else if (command instanceof Command.Define(long _, long _, Definition.Replace replace)) {
