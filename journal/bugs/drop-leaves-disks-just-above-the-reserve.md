@@ -10,3 +10,13 @@ The next few writes would have filled the disk again, with no remedy pending. Th
 **Tests.** `KeptChangesRemedyTest`. The test above passes at `609e62a2` with this change alone.
 
 **A first try** went by `Shortage.SPARE_DISK`, which says something else, and did not hurry the checkpoints. The test still failed.
+
+## After a restart
+
+**How it showed.** With [log first](../log-first.md), `KeptChangesTest.aDropFreesThemThoughAllNodesRestartJustAfterIt` left 34 MB on disks that had 4 MB to spare.
+
+**Cause.** A new term weighs a recent `DROP` again, but took it for one on a roomy disk unless a disk was at its reserve just then. A restart can end that state by itself, since a disk stays short until it has some margin, and a new process has forgotten that.
+
+**Fix.** A `DROP` from before the term counts as one on a full disk. So its changes go if less than a reserve is spare after 10 s.
+
+**Test.** That one, and `KeptChangesRemedyTest.aDropJustBeforeARestartCountsAsOneOnAFullDisk`.

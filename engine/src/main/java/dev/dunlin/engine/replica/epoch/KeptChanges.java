@@ -49,8 +49,10 @@ final class KeptChanges {
       long nowMillis) {
     boolean isDeleting = Shortage.DISK_AND_DELETING.isIn(shortages);
     boolean lacksRoom = Shortage.DISK.isIn(shortages);
+    // Nobody remembers how full the disks were at a DROP before this term.
+    boolean mayHaveBeenFull = lacksRoom || isDeleting || watches == null;
     if (hasLostRelation(newest) || isDeleting) {
-      remedies.add(new Moment(nowMillis, closed, lacksRoom || isDeleting));
+      remedies.add(new Moment(nowMillis, closed, mayHaveBeenFull));
     }
     long remediedThrough = 0;
     while (!remedies.isEmpty() && nowMillis - remedies.getFirst().millis() >= PATIENCE_MILLIS) {

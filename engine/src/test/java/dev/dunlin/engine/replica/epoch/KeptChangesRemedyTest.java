@@ -25,6 +25,17 @@ class KeptChangesRemedyTest {
     assertThat(expendableAfterDelete(false)).isZero();
   }
 
+  @Test
+  void aDropJustBeforeARestartCountsAsOneOnAFullDisk() {
+    Watches afterDrop =
+        new Watches(Map.of(), Set.of(), Set.of(), WATCHES.endedFrom(), List.of(new RelationId(2)));
+    KeptChanges changes = new KeptChanges();
+    changes.review(afterDrop, 100, 100, 0, true, 0);
+    changes.review(afterDrop, 120, 120, 0, true, 20_000);
+
+    assertThat(changes.expendableThrough()).isEqualTo(100);
+  }
+
   private static long expendableAfterDelete(boolean isNearlyFull) {
     KeptChanges changes = new KeptChanges();
     changes.review(
