@@ -1,5 +1,6 @@
 package dev.dunlin.sim.check;
 
+import dev.dunlin.core.ShardId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.WriteId;
@@ -195,8 +196,8 @@ public final class Checker {
                       .computeIfAbsent(piece.place(), _ -> new LinkedHashSet<>())
                       .add(machine)));
       Invariant.SAVED_MEANS_ON_A_QUORUM.require(
-          holdersByRecord.entrySet().stream()
-              .anyMatch(record -> isOnQuorum(record.getKey(), record.getValue())),
+          holdersByRecord.keySet().stream()
+              .anyMatch(record -> isOnQuorum(record, holdersOf(record, holdersByRecord))),
           () -> "key %s of %s is only on %s".formatted(key, id, holdersByRecord));
     }
     long last = known.firstEpochFrom(saved.version());
@@ -205,6 +206,18 @@ public final class Checker {
         .anyMatch(DiskAudit.Piece::isRouted)) {
       tally("writes saved by the route");
     }
+  }
+
+  /** A half's log begins with its parent's records, which a disk may have under either name. */
+  private static Set<Machine> holdersOf(
+      DiskAudit.Place record, Map<DiskAudit.Place, Set<Machine>> holdersByRecord) {
+    Set<Machine> holders = new LinkedHashSet<>();
+    for (ShardId name : record.shard().lineage()) {
+      holders.addAll(
+          holdersByRecord.getOrDefault(
+              new DiskAudit.Place(name, record.term(), record.index()), Set.of()));
+    }
+    return holders;
   }
 
   /** The record may have been committed in its own term, or in any later one. */
