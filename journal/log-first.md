@@ -1,7 +1,5 @@
 # Log first
 
-**This is built, but it is not in the product.** Commit `59e011f2` has all of it, with its page of the manual. [What is left](#what-is-left) says why, and how to go on.
-
 ## The problem
 
 The [write route](write-route.md) sent an epoch's rows to their shards, which logged them and only then closed the epoch. So every close waited for the rows of every gateway, and only the owner that had received them could log them.
@@ -59,16 +57,5 @@ Only the first way of each was built.
 344 simulator seeds ran, from 100,620,000 on: 204 with `--streaming`, of which 104 had guests, 100 with the default workload, and 40 with `--expiring --guests`. They saved 59,000 writes by the route, and had 577 splits.
 One failed, in the checker: it looked for a quorum of the first record with a write, where a repeat had put that write in two logs. It now takes any one record, and the seed passes.
 
-## What is left
-
-1. Apply the commit to main, and run the linters. Their one run stopped at a warning in `Forwarder`, which is mended.
-2. Find out why `KeptChangesTest.aDropFreesThemThoughAllNodesRestartJustAfterIt` fails. The changes are never freed, with or without `Decline` records. The disks end 0.6 MB emptier than before, so the test may no longer reach the reserve.
-   `SmallDiskTest.aFullNodeThatIsTakenBackLeavesRoomForDeletes` failed on one base and passed on a later one.
-3. Run the tests that have not run. Of the simulator's classes, those are about 30, with `SimulationTest`, `SplitCasesTest`, `FaultCasesTest` and `BackupRestoreTest`. None of `server/node` has run, and `Format8Test` matters most.
-   Also run seeds with `--banking` and `--staging`, and `dunlin chaos`.
-4. Time five nodes on a quiet machine, at a fixed rate and at their highest. If streams do not gain there, leave one hop out in `WriteBatcher.suits`.
-5. Decide whether the last cost above is acceptable. It narrows the table of writes whose client has left, in the guarantees.
-
-The commit also has two smaller changes, which do not depend on the rest. `WriteKind` gives a pending write sealed kinds. `WriteWaits` exports what writes wait for, as `dunlin_write_wait_seconds_total`, and its test has never run.
-
-A takeover then needs three more things of the gateway: a close record that holds all that its barrier says, a host that is whichever runner leads the log, and inquiries that ask a quorum of keepers.
+Two more failures came with the rest of the tests. One was [an older bug](bugs/drop-leaves-disks-just-above-the-reserve.md#after-a-restart) in freeing kept changes.
+The other was the checker again: a record that a split found uncommitted reached two keepers only under the halves' names, and it counted those as other records.

@@ -1,8 +1,8 @@
 package dev.dunlin.sim.check;
 
-import dev.dunlin.core.ShardId;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
