@@ -69,14 +69,17 @@ final class LargeWrites {
     }
     return write.inOneEpoch()
         ? writeWhole(split, caller, 1)
-        : requests.write(split, WriteKind.PLAIN, caller);
+        : requests.write(split, new WriteKind.Plain(), caller);
   }
 
   /** The first try may have been staged. */
   CompletableFuture<Saved> recall(
       WriteId id, Relation.Table table, LongColumn order, boolean isListed) {
     return requests.write(
-        SplitWrite.recalling(id, table, order, isListed), WriteKind.PLAIN, true, database.caller());
+        SplitWrite.recalling(id, table, order, isListed),
+        new WriteKind.Plain(),
+        true,
+        database.caller());
   }
 
   CompletableFuture<Saved> commit(Database.Commit commit, Caller caller) {
@@ -237,7 +240,7 @@ final class LargeWrites {
   /** Only its trial tells how large a statement is. That holds no key, and waits for those held. */
   private CompletableFuture<Saved> writeWhole(SplitWrite split, Caller caller, int tries) {
     return Futures.recovering(
-        requests.write(split, WriteKind.PLAIN, caller),
+        requests.write(split, new WriteKind.Plain(), caller),
         error -> error instanceof PendingWrite.TooLarge,
         gatewayContext.queries,
         () -> stageOrTryAgain(split, caller, tries));

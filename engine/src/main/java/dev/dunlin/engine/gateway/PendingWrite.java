@@ -167,7 +167,7 @@ final class PendingWrite {
       CompletableFuture<Database.Saved> result) {
     this(
         List.of(split),
-        WriteKind.PLAIN,
+        new WriteKind.Plain(),
         onlyDeletes,
         /* isStreamed= */ false,
         caller,
@@ -215,7 +215,7 @@ final class PendingWrite {
     Ring ring = gatewayContext.place().ring();
     isUncut =
         !needsTrial
-            && kind.equals(WriteKind.PLAIN)
+            && kind.equals(new WriteKind.Plain())
             && splits.size() == 1
             && WriteBatcher.suits(splits.getFirst(), isStreamed, ring.roster());
     unsettled = isUncut ? List.of() : cut(splits, ring);

@@ -6,8 +6,6 @@ import java.util.Optional;
 
 /** What a {@link PendingWrite} is for. Each kind has only the parts that it can use. */
 sealed interface WriteKind {
-  WriteKind PLAIN = new Plain();
-
   /** Rows for their table, with nothing beside them. Only these may take the write route. */
   record Plain() implements WriteKind {}
 
