@@ -215,7 +215,7 @@ final class PendingWrite {
     Ring ring = gatewayContext.place().ring();
     isUncut =
         !needsTrial
-            && kind.equals(new WriteKind.Plain())
+            && kind instanceof WriteKind.Plain
             && splits.size() == 1
             && WriteBatcher.suits(splits.getFirst(), isStreamed, ring.roster());
     unsettled = isUncut ? List.of() : cut(splits, ring);

@@ -5,7 +5,7 @@ import dev.dunlin.engine.machine.shard.ShardNeeds;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
-import dev.dunlin.log.Lookahead;
+import dev.dunlin.log.LogTail;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ final class Forwarding {
   /** Reads one shard's log over a range of epochs. */
   private final class Reader {
     private final Shard shard;
-    private final Lookahead entries;
+    private final LogTail entries;
     private final long lastEpoch;
     private final Forwarder forwarder = new Forwarder();
     private long sentEpoch;
