@@ -99,7 +99,8 @@ final class AdminGateway implements DatabaseAdmin {
         var _ = context.clock.nowMicros();
       }
       long ticket = tickets.getAsLong();
-      Bytes command = new Bytes(new Command.Define(ticket, author, definition).encode());
+      long micros = definition.viewsToBuild().isEmpty() ? 0 : context.clock.ownMicros();
+      Bytes command = new Bytes(new Command.Define(ticket, author, micros, definition).encode());
       state.startIn(sentIn, result, () -> definitions.start(ticket, definition, command, result));
     });
   }

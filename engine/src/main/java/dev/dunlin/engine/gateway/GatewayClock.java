@@ -58,7 +58,7 @@ final class GatewayClock {
     return agreed.correct(this::ownMicros, eventLoop.nowMillis());
   }
 
-  private long ownMicros() {
+  long ownMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, calendar.instant());
   }
 }

@@ -72,6 +72,9 @@ final class RestoredConnectors {
       return "is disabled. If the cluster that was backed up still runs, first give it a slot of its own with REFRESH PUBLICATION. Then run: ALTER SUBSCRIPTION \"%s\" ENABLE"
           .formatted(connector.name().replace("\"", "\"\""));
     }
+    if (connector.kind() == Connector.Kind.SINK && !connector.isPaused()) {
+      return "records a gap in its history, and goes on";
+    }
     if (connector.kind() == Connector.Kind.SINK) {
       return "is paused. Once no other cluster writes to its destination, run: ALTER SINK \"%s\" SET (paused = 'false')"
           .formatted(connector.name().replace("\"", "\"\""));

@@ -8,6 +8,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.Destination;
+import dev.dunlin.plan.connect.HistoryTables;
 import dev.dunlin.plan.connect.Option;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorContext;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorOptionsContext;
@@ -48,6 +49,9 @@ final class ConnectorBinder {
     if (kind == Connector.Kind.SUBSCRIPTION) {
       return SubscriptionBinder.bind(node, name, catalog);
     }
+    if (node.name().size() == 3) {
+      return history(node, name, path);
+    }
     List<ParseTree> tokens = children(node.connectorOptions());
     boolean creates = node.CREATE() != null;
     Destination destination =
@@ -73,6 +77,26 @@ final class ConnectorBinder {
       }
     }
     return new ConnectorChange.Create(connector, node.ifNotExists() != null);
+  }
+
+  private static ConnectorChange history(ConnectorContext node, String name, SearchPath path) {
+    Map<Option, String> options = new TreeMap<>();
+    if (node.WITH() != null) {
+      options(children(node.connectorOptions()), Destination.HISTORY.offered(true))
+          .forEach(
+              (option, length) -> options.put(option, Long.toString(TableSettings.micros(length))));
+    }
+    String table = path.ofNew(node.name(2));
+    int bytesMax = 63 - HistoryTables.STATE_SUFFIX.length();
+    if (path.bareName(table).getBytes(UTF_8).length > bytesMax) {
+      throw new SqlException(
+          Errors.NAME_TOO_LONG,
+          "the name of a history may have at most %d bytes".formatted(bytesMax));
+    }
+    options.put(Option.INTO, table);
+    return new ConnectorChange.Create(
+        new Connector(0, Connector.Kind.SINK, name, path.ofExisting(node.name(1)), options),
+        node.ifNotExists() != null);
   }
 
   private static Destination destinationOf(List<ParseTree> tokens) {

@@ -174,7 +174,7 @@ record TableSettings(Map<String, TableOptionContext> byName) {
         new TableOptions(OptionalInt.of(place), old.retention(), old.fills(), old.checks()));
   }
 
-  private static long micros(String text) {
+  static long micros(String text) {
     Interval span = (Interval) TextFormat.parse(Type.INTERVAL, text);
     BigInteger micros = Intervals.length(span);
     if (!PLAIN_LENGTH.matcher(text).matches()) {

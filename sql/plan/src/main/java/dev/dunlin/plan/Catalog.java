@@ -51,6 +51,10 @@ public interface Catalog {
   }
 
   /** The sources and sinks. */
+  default Signatures signatures() {
+    return Signatures.NONE;
+  }
+
   default Connectors connectors() {
     return Connectors.NONE;
   }

@@ -34,6 +34,9 @@ public final class DefinitionCodec {
   private static final byte REPLACE_PLAIN = 11;
   private static final byte FUNCTION = 124;
 
+  /** No definition has this tag. In a logged command it comes before one, with its time. */
+  public static final byte DATED = 125;
+
   // Those two are of plain views that keep their zones, as all did up to format 6.
   private static final byte CREATE_PLAIN_IN_READERS_ZONE = 12;
   private static final byte REPLACE_PLAIN_IN_READERS_ZONE = 13;

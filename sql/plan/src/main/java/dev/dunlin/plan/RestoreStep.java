@@ -40,7 +40,8 @@ public sealed interface RestoreStep {
           Connectors.NONE,
           List.of(),
           SavedCatalog.OldWrites.NONE,
-          Map.of());
+          Map.of(),
+          Signatures.NONE);
     }
   }
 

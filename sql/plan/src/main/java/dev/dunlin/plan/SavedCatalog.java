@@ -32,7 +32,8 @@ public record SavedCatalog(
     Connectors connectors,
     List<Bytes> horizons,
     OldWrites oldWrites,
-    Map<RelationId, List<ColumnHistory.Former>> formerNames) {
+    Map<RelationId, List<ColumnHistory.Former>> formerNames,
+    Signatures signatures) {
 
   /** Whether formats 4 and 5 made any of its remembered writes. Their order is stored. */
   public enum OldWrites {
@@ -76,7 +77,8 @@ public record SavedCatalog(
         connectors,
         horizons,
         oldWrites,
-        formerNames);
+        formerNames,
+        signatures);
   }
 
   /** The ids of all tables whose rows belong in the backup. */
@@ -97,6 +99,9 @@ public record SavedCatalog(
       oldWrites.write(out);
       out.writeMap(new TreeMap<>(formerNames), RelationId::write, ColumnHistory::writeNames);
     }
+    if (level.isAtLeast(Level.V9)) {
+      signatures.write(out);
+    }
   }
 
   public static SavedCatalog read(WireReader in) {
@@ -112,6 +117,7 @@ public record SavedCatalog(
         level.isAtLeast(Level.V8) ? OldWrites.read(in) : OldWrites.UNKNOWN,
         level.isAtLeast(Level.V8)
             ? in.readMap(RelationId::read, ColumnHistory::readNames)
-            : Map.of());
+            : Map.of(),
+        level.isAtLeast(Level.V9) ? Signatures.read(in) : Signatures.NONE);
   }
 }

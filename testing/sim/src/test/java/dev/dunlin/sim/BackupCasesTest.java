@@ -23,6 +23,7 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.sim.world.NodeProcess;
 import java.time.Duration;
 import java.util.Collections;
@@ -250,7 +251,8 @@ class BackupCasesTest {
         saved.connectors(),
         List.of(),
         SavedCatalog.OldWrites.UNKNOWN,
-        Map.of());
+        Map.of(),
+        Signatures.NONE);
   }
 
   private static Console copy(Console from, int nodes) {

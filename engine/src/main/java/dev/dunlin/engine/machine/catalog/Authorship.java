@@ -1,18 +1,23 @@
 package dev.dunlin.engine.machine.catalog;
 
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Index;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.access.User;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Who may make which definition. It is judged where the definition is applied, so no race with a
@@ -104,6 +109,30 @@ public final class Authorship {
         .filter(name -> before.find(name).isEmpty())
         .map(name -> after.with(after.access().owned(name, author)))
         .orElse(after);
+  }
+
+  /** A definition takes the numbers of its views when it is logged, long before they are live. */
+  static CatalogVersion signed(Command.Define define, CatalogVersion before, CatalogVersion after) {
+    if (!after.level().isAtLeast(Level.V9) || define.definition().viewsToBuild().isEmpty()) {
+      return after;
+    }
+    String author = before.access().user(define.author()).orElseThrow().name();
+    return after.with(
+        after
+            .signatures()
+            .with(
+                before.lastNumber(),
+                after.lastNumber(),
+                new Signatures.Signature(author, define.micros())));
+  }
+
+  static CatalogVersion withoutOldSignatures(CatalogVersion catalog, List<ViewChange> waiting) {
+    Set<RelationId> known = new HashSet<>();
+    waiting.forEach(change -> change.views().forEach(view -> known.add(view.id())));
+    for (Relation relation : catalog.relations()) {
+      catalog.queryVersions(relation).entries().forEach(entry -> known.add(entry.id()));
+    }
+    return catalog.with(catalog.signatures().keeping(known::contains));
   }
 
   /** A view that is being built is not in the catalog yet, so {@link CatalogEdit} checks that. */

@@ -25,6 +25,7 @@ import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorChange;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.HistoryTables;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -121,6 +122,7 @@ final class CatalogEdit {
     Authorship.check(definition, author, catalog);
     CatalogVersion before = catalog;
     boolean isChanged = change(definition, author);
+    HistoryTables.checkAllIntact(catalog);
     Schemas schemas = catalog.access().schemas();
     if (!schemas.dropped().isEmpty()) {
       catalog.relations().forEach(relation -> schemas.checkIsNotInDropped(relation.name()));
@@ -356,6 +358,10 @@ final class CatalogEdit {
       builds.checkNameIsFree(source.rejects(), preparation);
       catalog = catalog.with(catalog.numbered(ConnectorTables.rejects(source)), version);
     }
+    if (change instanceof ConnectorChange.Create(Connector sink, boolean _)) {
+      HistoryTables.missing(sink, catalog)
+          .forEach(table -> create(new Definition.Create(table, false)));
+    }
     catalog = SinkRules.withSkipFor(change, catalog.with(next), version);
     return true;
   }
@@ -368,6 +374,7 @@ final class CatalogEdit {
     Relation.Table table = Alteration.applyAll(alter, relation);
     if (table.options().retention().isPresent()
         && catalog.level().isAtLeast(Level.V8)
+        && !HistoryTables.isHistory(table, catalog)
         && !alter.actions().stream().allMatch(Alteration.PauseExpiry.class::isInstance)) {
       // A retention deletes rows, as a write would.
       ConnectorTables.checkClientMayWrite(table, catalog);

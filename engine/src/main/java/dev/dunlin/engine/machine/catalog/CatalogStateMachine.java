@@ -326,7 +326,7 @@ public final class CatalogStateMachine {
       }
       case Command.Settle settle -> settle(settle, version);
       case Command.CatalogSnapshot _ -> {
-        catalog = catalog.trimmed();
+        catalog = Authorship.withoutOldSignatures(catalog.trimmed(), viewChanges.waiting());
         if (!catalog.level().isAtLeast(Level.V6)) {
           // Other nodes may start from the catalog snapshot that format 5 has saved of this notice.
           catalog = catalog.with(catalog.access().forgettingDropped());
@@ -499,7 +499,9 @@ public final class CatalogStateMachine {
         RestoreMarker.requireNone(catalog);
       }
       catalog = CatalogEdit.withoutStaleNames(catalog, viewChanges);
+      CatalogVersion before = catalog;
       make(define.ticket(), define.definition(), define.author(), version);
+      catalog = Authorship.signed(define, before, catalog);
     } catch (SqlException error) {
       listener.rejected(define.ticket(), error);
     }

@@ -17,6 +17,7 @@ import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
@@ -203,6 +204,11 @@ public final class CatalogVersion implements Catalog {
   }
 
   @Override
+  public Signatures signatures() {
+    return tableDates.signatures();
+  }
+
+  @Override
   public Connectors connectors() {
     return connectors;
   }
@@ -295,6 +301,9 @@ public final class CatalogVersion implements Catalog {
     if (level.isAtLeast(Level.V8)) {
       names().write(out, level);
     }
+    if (level.isAtLeast(Level.V9)) {
+      signatures().write(out);
+    }
     out.writeList(
         relations(),
         (relation, to) -> {
@@ -320,6 +329,9 @@ public final class CatalogVersion implements Catalog {
     }
     if (level.isAtLeast(Level.V8)) {
       catalog = catalog.with(catalog.tableDates.with(NameHistory.read(in, level)));
+    }
+    if (level.isAtLeast(Level.V9)) {
+      catalog = catalog.with(Signatures.read(in));
     }
     in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
         .forEach(catalog::put);
@@ -531,6 +543,10 @@ public final class CatalogVersion implements Catalog {
   CatalogVersion with(Connectors others) {
     return new CatalogVersion(
         byId, byName, lastNumber, tableDates, access, others, level, numbering, uncommitted);
+  }
+
+  CatalogVersion with(Signatures others) {
+    return with(tableDates.with(others));
   }
 
   private CatalogVersion with(TableDates dates) {

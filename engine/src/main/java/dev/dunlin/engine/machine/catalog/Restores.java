@@ -65,7 +65,8 @@ public final class Restores {
         epochCatalog.upgraded() > 0 && epochCatalog.restored() == SavedCatalog.OldWrites.NONE
             ? SavedCatalog.OldWrites.SOME
             : epochCatalog.restored(),
-        formerNames);
+        formerNames,
+        catalog.signatures().keeping(id -> catalog.find(id).isPresent()));
   }
 
   /** Without them, a window that has left would come back with a part of its total. */
@@ -167,11 +168,15 @@ public final class Restores {
         .without(catalog.relations())
         .withNew(relations, epoch)
         .withFormerNamesOf(saved)
+        .with(saved.signatures())
         .with(saved.access())
         .with(paused(connectors, catalog.level()));
   }
 
-  /** The cluster that was backed up may still write to their topics, or read their slots. */
+  /**
+   * The cluster that was backed up may still write to their topics, or read their slots. A history
+   * is this cluster's own.
+   */
   private static Connectors paused(Connectors saved, Level level) {
     Map<Option, String> ofSink =
         level.isAtLeast(Level.V8)
@@ -188,7 +193,7 @@ public final class Restores {
             .map(each ->
                 switch (each.kind()) {
                   case SOURCE -> each;
-                  case SINK -> each.with(ofSink);
+                  case SINK -> each.option(Option.INTO).isPresent() ? each : each.with(ofSink);
                   case SUBSCRIPTION ->
                       each.with(
                           Map.of(Option.PAUSED, "true", Option.KEEP_SLOT, Connector.RESTORED));

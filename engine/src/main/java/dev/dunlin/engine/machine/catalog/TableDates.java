@@ -7,6 +7,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.NameHistory;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Signatures;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +25,10 @@ public record TableDates(
     Map<RelationId, Long> retainedFrom,
     List<Ended> ended,
     Migrations migrations,
-    NameHistory names) {
+    NameHistory names,
+    Signatures signatures) {
   static final TableDates NONE =
-      new TableDates(0, Map.of(), List.of(), Migrations.NONE, NameHistory.NONE);
+      new TableDates(0, Map.of(), List.of(), Migrations.NONE, NameHistory.NONE, Signatures.NONE);
 
   /** A table had a retention from one version on, and has had none since {@code until}. */
   public record Ended(long from, long until) {}
@@ -52,15 +54,19 @@ public record TableDates(
   }
 
   TableDates alteredAt(long version) {
-    return new TableDates(version, retainedFrom, ended, migrations, names);
+    return new TableDates(version, retainedFrom, ended, migrations, names, signatures);
   }
 
   TableDates with(Migrations others) {
-    return new TableDates(lastAltered, retainedFrom, ended, others, names);
+    return new TableDates(lastAltered, retainedFrom, ended, others, names, signatures);
   }
 
   TableDates with(NameHistory others) {
-    return new TableDates(lastAltered, retainedFrom, ended, migrations, others);
+    return new TableDates(lastAltered, retainedFrom, ended, migrations, others, signatures);
+  }
+
+  TableDates with(Signatures others) {
+    return new TableDates(lastAltered, retainedFrom, ended, migrations, names, others);
   }
 
   TableDates with(Relation relation, long version) {
@@ -70,7 +76,7 @@ public record TableDates(
     }
     Map<RelationId, Long> more = new TreeMap<>(retainedFrom);
     more.putIfAbsent(table.id(), version);
-    return new TableDates(lastAltered, more, ended, migrations, names);
+    return new TableDates(lastAltered, more, ended, migrations, names, signatures);
   }
 
   /**
@@ -91,19 +97,24 @@ public record TableDates(
   private TableDates with(Ended past) {
     List<Ended> latest = ended.subList(Math.max(0, ended.size() + 1 - ENDED_MAX), ended.size());
     return new TableDates(
-        lastAltered, retainedFrom, Lists.concat(latest, List.of(past)), migrations, names);
+        lastAltered,
+        retainedFrom,
+        Lists.concat(latest, List.of(past)),
+        migrations,
+        names,
+        signatures);
   }
 
   TableDates without(Relation relation) {
     Map<RelationId, Long> fewer = new TreeMap<>(retainedFrom);
     return fewer.remove(relation.id()) == null
         ? this
-        : new TableDates(lastAltered, fewer, ended, migrations, names);
+        : new TableDates(lastAltered, fewer, ended, migrations, names, signatures);
   }
 
   /**
    * Format 4 kept no ended retentions. The complement of the first number says that they follow.
-   * The catalog writes the migrations from level 7 on, and the names from level 8 on.
+   * The catalog writes the migrations from level 7 on, the names from 8 and the signatures from 9.
    */
   void write(WireWriter out) {
     out.writeLong(~lastAltered)
@@ -118,6 +129,7 @@ public record TableDates(
         in.readMap(RelationId::read, WireReader::readLong),
         first < 0 ? in.readList(from -> new Ended(from.readLong(), from.readLong())) : List.of(),
         Migrations.NONE,
-        NameHistory.NONE);
+        NameHistory.NONE,
+        Signatures.NONE);
   }
 }

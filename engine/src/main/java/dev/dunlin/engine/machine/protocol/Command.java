@@ -407,7 +407,13 @@ public sealed interface Command {
   sealed interface ControlRecord extends Command {}
 
   /** A change to the catalog. One ticket counts once. */
-  record Define(long ticket, long author, Definition definition) implements ControlRecord {
+  record Define(long ticket, long author, long micros, Definition definition)
+      implements ControlRecord {
+    /** {@code micros} is when it was sent, by its node's clock, or 0 if it makes no view. */
+    public Define(long ticket, long author, Definition definition) {
+      this(ticket, author, 0, definition);
+    }
+
     /** By the administrator. */
     public Define(long ticket, Definition definition) {
       this(ticket, User.ADMIN.id(), definition);

@@ -198,12 +198,22 @@ final class CommandCodec {
   }
 
   private static void writeDefine(Define define, WireWriter out) {
-    DefinitionCodec.write(
-        define.definition(), out.writeLong(define.ticket()).writeLong(define.author()));
+    out.writeLong(define.ticket()).writeLong(define.author());
+    if (define.micros() != 0) {
+      out.writeByte(DefinitionCodec.DATED).writeLong(define.micros());
+    }
+    DefinitionCodec.write(define.definition(), out);
   }
 
   private static Define readDefine(WireReader in) {
-    return new Define(in.readLong(), in.readLong(), DefinitionCodec.read(in));
+    long ticket = in.readLong();
+    long author = in.readLong();
+    long micros = 0;
+    if (in.fork().readByte() == DefinitionCodec.DATED) {
+      var _ = in.readByte();
+      micros = in.readLong();
+    }
+    return new Define(ticket, author, micros, DefinitionCodec.read(in));
   }
 
   private static Write readWrite(WireReader in) {

@@ -1,18 +1,17 @@
 package dev.dunlin.engine.machine.shard;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * The tables that only a subscription to PostgreSQL may write to. A client's node refuses other
- * writes too, but its catalog may be older than that of the epoch in which the write is logged.
+ * The tables that only a subscription to PostgreSQL, or a history sink, may write to. A client's
+ * node refuses other writes too, but its catalog may be older than that of the epoch in which the
+ * write is logged.
  */
 final class SubscribedTables {
   private record Entry(String tableName, Connector subscription) {}
@@ -22,10 +21,8 @@ final class SubscribedTables {
   void follow(Catalog catalog) {
     entries.clear();
     for (Connector each : catalog.connectors().all()) {
-      if (each.kind() == Connector.Kind.SUBSCRIPTION) {
-        for (String name : Lists.concat(each.tables(), List.of(each.stateTable()))) {
-          catalog.find(name).ifPresent(table -> entries.put(table.id(), new Entry(name, each)));
-        }
+      for (String name : each.filledTables()) {
+        catalog.find(name).ifPresent(table -> entries.put(table.id(), new Entry(name, each)));
       }
     }
   }

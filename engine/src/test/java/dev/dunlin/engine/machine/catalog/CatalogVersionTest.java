@@ -11,6 +11,7 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.SavedCatalog;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
@@ -68,7 +69,8 @@ class CatalogVersionTest {
             Connectors.NONE,
             List.of(),
             SavedCatalog.OldWrites.UNKNOWN,
-            Map.of());
+            Map.of(),
+            Signatures.NONE);
 
     assertThat(Restores.relationsAt(Level.V8, saved)).containsExactly(third);
     assertThat(Restores.relationsAt(Level.V7, saved)).containsExactly(second, third);

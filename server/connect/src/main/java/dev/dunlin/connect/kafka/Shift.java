@@ -2,6 +2,7 @@ package dev.dunlin.connect.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.connect.sink.HistorySink;
 import dev.dunlin.connect.sink.PostgresSink;
 import dev.dunlin.connect.sink.RequestLimit;
 import dev.dunlin.connect.sink.SinkHost;
@@ -98,7 +99,7 @@ final class Shift implements ReaderHost, SinkHost {
       ConnectorHost.RejectCounter rejects) {
     this.rejects = rejects;
     this.database =
-        connector.kind() == Connector.Kind.SUBSCRIPTION
+        !connector.filledTables().isEmpty()
             ? new SubscriptionDatabase(database, connector)
             : database;
     this.connector = connector;
@@ -490,6 +491,7 @@ final class Shift implements ReaderHost, SinkHost {
           case KAFKA -> SinkWriter.run(this);
           case POSTGRESQL -> PostgresSink.run(this);
           case WEBHOOK -> WebhookSink.run(this, requestLimit);
+          case HISTORY -> HistorySink.run(this);
         }
       }
       case SUBSCRIPTION -> SubscriptionReader.run(this);

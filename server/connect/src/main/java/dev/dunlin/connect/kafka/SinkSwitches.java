@@ -1,16 +1,21 @@
 package dev.dunlin.connect.kafka;
 
 import dev.dunlin.connect.sink.SinkStatements;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.plan.connect.ConnectorChange;
+import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Option;
 import dev.dunlin.rows.transaction.Commit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A sink that wants each change of a view can take up new columns only while the view has them. So
@@ -29,18 +34,64 @@ public final class SinkSwitches {
     }
     long startMillis = Shift.nowMillis();
     while (isAnySwitching(database, waiting) && Shift.nowMillis() - startMillis < WAIT_MILLIS_MAX) {
-      var _ =
-          waiting.outcome(
-              new CompletableFuture<Boolean>()
-                  .completeOnTimeout(true, ConnectorHost.LOOK_MILLIS, TimeUnit.MILLISECONDS));
+      pause(waiting);
     }
+  }
+
+  /**
+   * Call once some definitions are made. A history has each change only from its first snapshot on,
+   * so the statement that creates it waits for that.
+   *
+   * @return false if one has stalled, the cluster cannot tell, or {@code checkWanted} has thrown
+   */
+  public static boolean awaitHistories(
+      List<Definition> made, Database database, Commit.Waiting waiting, Runnable checkWanted) {
+    List<String> names =
+        made.stream()
+            .flatMap(each ->
+                each
+                            instanceof
+                            Definition.ChangeConnector(
+                                ConnectorChange.Create(Connector sink, boolean _))
+                        && sink.option(Option.INTO).isPresent()
+                    ? Stream.of(sink.name())
+                    : Stream.empty())
+            .toList();
+    try {
+      while (!names.isEmpty()) {
+        List<Progress> progress = waiting.outcome(Progress.readAll(database));
+        Connectors all = database.catalog().connectors();
+        List<PartStatus> unstarted =
+            PartStatus.of(
+                    names.stream().flatMap(name -> all.find(name).stream()).toList(), progress)
+                .stream()
+                .filter(sink -> sink.progress().position() == 0)
+                .toList();
+        if (unstarted.stream().noneMatch(sink -> sink.state() == PartStatus.State.STARTING)) {
+          return unstarted.isEmpty();
+        }
+        checkWanted.run();
+        pause(waiting);
+      }
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static void pause(Commit.Waiting waiting) {
+    var _ =
+        waiting.outcome(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, ConnectorHost.LOOK_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   private static boolean isAnySwitching(Database database, Commit.Waiting waiting) {
     Catalog catalog = database.catalog().committed();
     List<Connector> sinks =
         catalog.connectors().all().stream()
-            .filter(sink -> SinkStatements.startVersion(sink) > 0)
+            .filter(sink ->
+                SinkStatements.startVersion(sink) > 0 || sink.option(Option.INTO).isPresent())
             .filter(sink -> SinkStatements.startVersion(sink) < lastSwitch(sink, catalog))
             .toList();
     return !sinks.isEmpty()

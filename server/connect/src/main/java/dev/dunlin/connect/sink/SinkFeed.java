@@ -68,7 +68,8 @@ public final class SinkFeed implements AutoCloseable {
     firstVersionToReport = host.database().status().version();
     subscription =
         LiveColumns.of(stored, host.database().subscribe(stored, after, isAtSnapshot, versionMin));
-    if (Destination.of(host.connector().options()) == Destination.POSTGRESQL) {
+    if (List.of(Destination.POSTGRESQL, Destination.HISTORY)
+        .contains(Destination.of(host.connector().options()))) {
       // A table has no place for an error. A row that fails is then deleted, and inserted once it
       // is right.
       subscription.hideFailedRows();
@@ -133,14 +134,19 @@ public final class SinkFeed implements AutoCloseable {
 
   /** It begins with the snapshot of {@link SinkStatements#owedSwitch}, if there is one. */
   static Optional<SinkFeed> atSwitch(long after, Relation relation, SinkHost host) {
-    OptionalLong switched = SinkStatements.owedSwitch(after, relation, host);
+    return snapshotAt(SinkStatements.owedSwitch(after, relation, host), after, relation, host);
+  }
+
+  /** It begins with the snapshot of the version in which a view got its columns, if it can. */
+  static Optional<SinkFeed> snapshotAt(
+      OptionalLong switched, long after, Relation relation, SinkHost host) {
     return switched.isEmpty()
         ? Optional.empty()
         : new SinkFeed(host, relation, switched, true, 0).ifItFollows(after);
   }
 
   /** Empty if {@code version} is 0, or the changes after it are not to be had. */
-  private static Optional<SinkFeed> resumed(long version, Relation relation, SinkHost host) {
+  static Optional<SinkFeed> resumed(long version, Relation relation, SinkHost host) {
     return version == 0
         ? Optional.empty()
         : new SinkFeed(host, relation, OptionalLong.of(version), false, 0).ifItFollows(version);

@@ -28,9 +28,10 @@ public final class SinkStatements {
   /** For a destination other than Kafka. It blocks, and throws an error for the client. */
   public static void checkDestination(Connector sink, boolean isNew, Catalog catalog) {
     Relation relation = catalog.find(sink.relation()).orElseThrow(Violations::dropped);
-    if (Destination.of(sink.options()) == Destination.WEBHOOK) {
+    Destination destination = Destination.of(sink.options());
+    if (destination == Destination.WEBHOOK) {
       WebhookSink.check(sink, relation);
-    } else if (isNew || !sink.isPaused()) {
+    } else if (destination == Destination.POSTGRESQL && (isNew || !sink.isPaused())) {
       PostgresSink.prepare(sink, relation, isNew);
     }
   }

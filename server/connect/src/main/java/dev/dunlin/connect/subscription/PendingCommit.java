@@ -4,25 +4,13 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.Type;
-import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Spool;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Query;
-import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.rows.transaction.Commit;
-import dev.dunlin.rows.transaction.PendingColumns;
-import dev.dunlin.rows.transaction.SavedRows;
-import dev.dunlin.rows.transaction.Workspace;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,16 +30,12 @@ import org.jspecify.annotations.Nullable;
  * readers one fails.
  *
  * <p>Changes wait in memory, and are sent with no read while the next ones are collected. If they
- * grow too large or depend on stored rows, they go through a {@link Workspace}, as those of a SQL
- * transaction do.
+ * grow too large or depend on stored rows, they go through a {@link ConnectorTransaction}, its
+ * <em>workspace</em>.
  */
-final class PendingCommit implements AutoCloseable, SavedRows.Reader {
+final class PendingCommit implements AutoCloseable {
   private static final int HEAP_BYTES_PER_ROW = 128;
   private static final int HEAP_BYTES_PER_CELL = 24;
-  private static final Expr ALWAYS = new Expr.Literal(Type.BOOLEAN, 1L);
-
-  /** Only a table with no key makes use of it. */
-  private static final WriteId NO_ID = new WriteId("subscription", 0);
 
   private final ReaderHost host;
   private final Database database;
@@ -61,7 +45,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   private final long bytesMax;
   private long rowCount;
   private long bytes;
-  private @Nullable Workspace workspace;
+  private @Nullable ConnectorTransaction workspace;
   private Optional<String> positionText;
   private Future<?> inFlight = CompletableFuture.completedFuture(true);
 
@@ -151,7 +135,9 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
     changes.clear();
     // With a read for each, a backlog of truncates could grow faster than it is applied.
     if (!emptied.contains(changes.table.name())) {
-      scan(changes.table, changes.table.primaryKey(), rows -> put(changes.table, rows.negate()));
+      workspace()
+          .scan(
+              changes.table, changes.table.primaryKey(), rows -> put(changes.table, rows.negate()));
       emptied.add(changes.table.name());
     }
   }
@@ -159,45 +145,20 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   /** Gives some columns of the rows that a table will have after this commit. */
   void forEachRow(TableChanges changes, List<Integer> places, Consumer<@Nullable Object[]> out) {
     spill();
-    scan(
-        changes.table,
-        places,
-        rows -> {
-          for (int row = 0; row < rows.size(); row++) {
-            out.accept(rows.row(row).toArray());
-          }
-        });
+    workspace()
+        .scan(
+            changes.table,
+            places,
+            rows -> {
+              for (int row = 0; row < rows.size(); row++) {
+                out.accept(rows.row(row).toArray());
+              }
+            });
   }
 
   /** Throws if another reader has committed meanwhile. Nothing may be sent afterwards. */
   void checkPosition() {
     expectPosition(positionText);
-  }
-
-  private void scan(Relation.Table table, List<Integer> places, Consumer<Batch> out) {
-    List<Expr> wanted = new ArrayList<>(Ops.identity(table.types()));
-    for (int c = 0; c < wanted.size(); c++) {
-      if (!places.contains(c)) {
-        wanted.set(c, new Expr.Literal(table.types().get(c), null));
-      }
-    }
-    Rel rows = new Rel.Project(table.scan(), wanted);
-    Query all =
-        workspace()
-            .overlaid(
-                new Query(rows, table.fields(), List.of(), 0, Long.MAX_VALUE),
-                new PendingColumns(database.catalog(), Map.of()),
-                Instant::now);
-    Database.Answer answer = host.await(database.readAnySize(all, 0, false));
-    try (Spool more = answer.more().orElseGet(database::newSpool)) {
-      if (answer.stale()) {
-        throw new SqlException(SqlState.UNAVAILABLE, "the cluster is behind its writes");
-      }
-      out.accept(answer.rows());
-      while (more.hasNext()) {
-        out.accept(more.next());
-      }
-    }
   }
 
   /** Starts the commit. It is saved once {@link #awaitSent} has returned. */
@@ -234,7 +195,9 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   private void expectPosition(Optional<String> text) {
     // The workspace's commit expects the row that it reads here.
-    Batch found = remove(state.table, positionRow(""));
+    List<Batch> rows = new ArrayList<>(List.of(Batch.empty(state.table.types())));
+    workspace().remove(state.table, positionRow(""), rows::add);
+    Batch found = Batch.concat(rows);
     if (!text.equals(
         found.isEmpty() ? Optional.empty() : Optional.ofNullable(found.column(1).cell(0)))) {
       throw new SqlException(SqlState.OUTDATED_PLAN, "another node has moved the position on");
@@ -243,9 +206,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   private void commitWorkspace(String newPositionText) {
     put(state.table, positionRow(newPositionText));
-    Commit.Waiting waiting = host::await;
-    new Commit(database, waiting, _ -> {})
-        .run(workspace(), host.memory(), Optional.empty(), Optional.empty());
+    workspace().commit();
     close();
   }
 
@@ -265,11 +226,7 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   private void putCompleted(TableChanges changes) {
     try (Spool completed = database.newSpool()) {
       changes.takeCompleted(
-          (keys, found) ->
-              workspace()
-                  .write(
-                      changes.table, new Mutation.Delete(keys, ALWAYS), NO_ID, savedRows(), found),
-          completed::add);
+          (keys, found) -> workspace().remove(changes.table, keys, found), completed::add);
       while (completed.hasNext()) {
         put(changes.table, completed.next());
       }
@@ -279,28 +236,17 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
   private void put(Relation.Table table, Batch rows) {
     if (!rows.isEmpty()) {
       emptied.remove(table.name());
-      var _ = workspace().write(table, new Mutation.Put(rows), NO_ID, savedRows(), false);
+      workspace().put(table, rows);
     }
   }
 
-  /** Returns the rows that the keys had. */
-  private Batch remove(Relation.Table table, Batch keys) {
-    return workspace()
-        .write(table, new Mutation.Delete(keys, ALWAYS), NO_ID, savedRows(), true)
-        .rows();
-  }
-
-  private Workspace workspace() {
+  private ConnectorTransaction workspace() {
     if (workspace == null) {
       // It reads the tables, which must have the last commit by then.
       awaitSent();
-      workspace = new Workspace(database, host.memory());
+      workspace = new ConnectorTransaction(host);
     }
     return workspace;
-  }
-
-  private SavedRows savedRows() {
-    return new SavedRows(this, false);
   }
 
   private Batch positionRow(String text) {
@@ -309,16 +255,6 @@ final class PendingCommit implements AutoCloseable, SavedRows.Reader {
 
   private static Database.Write write(Relation.Table table, Mutation change) {
     return new Database.Write(Optional.empty(), table, change, false, Optional.empty(), true);
-  }
-
-  @Override
-  public Batch read(Query query, Relation.Table table, Batch keys, boolean fresh) {
-    return host.read(query);
-  }
-
-  @Override
-  public List<Batch> tombstones(RelationId table, Batch keys) {
-    return host.await(database.tombstones(table, keys));
   }
 
   @Override

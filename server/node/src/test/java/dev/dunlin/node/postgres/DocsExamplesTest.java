@@ -72,7 +72,7 @@ class DocsExamplesTest {
       for (MatchResult block : BLOCK.matcher(Files.readString(page)).results().toList()) {
         for (Example example :
             examples(Objects.requireNonNullElse(block.group(1), block.group(2)))) {
-          check(example, outcome(example.sql(), db), page);
+          checkSoon(example, db, page);
         }
       }
     }
@@ -143,6 +143,23 @@ class DocsExamplesTest {
       more = !isLast.test(cells);
     }
     return lines;
+  }
+
+  /** A history is written a moment after its view has changed. */
+  private static void checkSoon(Example example, Connection db, Path page) throws Exception {
+    boolean mayLag =
+        !CLUSTER.catalog().connectors().all().isEmpty() && example.sql().startsWith("SELECT");
+    for (int triesLeft = mayLag ? 600 : 0; ; triesLeft--) {
+      try {
+        check(example, outcome(example.sql(), db), page);
+        return;
+      } catch (AssertionError differs) {
+        if (triesLeft == 0) {
+          throw differs;
+        }
+        Thread.sleep(50);
+      }
+    }
   }
 
   private static void check(Example example, List<String> outcome, Path page) {

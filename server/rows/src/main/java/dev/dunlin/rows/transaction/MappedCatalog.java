@@ -6,6 +6,7 @@ import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.List;
@@ -45,6 +46,11 @@ public class MappedCatalog implements Catalog {
   @Override
   public Migrations migrations() {
     return whole.migrations();
+  }
+
+  @Override
+  public Signatures signatures() {
+    return whole.signatures();
   }
 
   @Override

@@ -169,6 +169,7 @@ final class DefinitionCommit {
     accessChanges.forEach(session.principal()::noteChange);
     batch.kept().forEach(pending::release);
     batch.steps().forEach(_ -> pending.remove(0));
+    Writes.awaitHistories(session, batch.steps());
   }
 
   private Database.Defined make(Definition definition, Optional<Ticket> ticket) {

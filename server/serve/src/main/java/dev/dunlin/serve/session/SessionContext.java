@@ -18,6 +18,7 @@ import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Privilege;
@@ -137,6 +138,11 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Migrations migrations() {
     return fetched().migrations();
+  }
+
+  @Override
+  public Signatures signatures() {
+    return fetched().signatures();
   }
 
   @Override

@@ -176,10 +176,22 @@ record Writes(Session session, Reads reads) {
     }
     if (defined.changed()) {
       session.transaction().noteWrite();
+      awaitHistories(session, List.of(definition));
     } else {
       noticeSkipped(definition);
     }
     return Result.done(tag(definition));
+  }
+
+  static void awaitHistories(Session session, List<Definition> made) {
+    Runnable checkWanted =
+        () -> {
+          session.waiter().checkCanceled();
+          session.waiter().checkPresent();
+        };
+    if (!SinkSwitches.awaitHistories(made, session.database(), Waiter::outcome, checkWanted)) {
+      session.notice("the sink exists, but its history has yet to begin: see dunlin.sinks");
+    }
   }
 
   /** Nobody else sees the relation, so no failure here leaves an outcome unknown. */

@@ -19,6 +19,7 @@ import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.monitor.Costs;
@@ -237,13 +238,15 @@ public record SystemTables(
 
   private Listing queryVersions() {
     Listing rows =
-        new Listing("name, query_version:INTEGER, first_version:BIGINT, last_version:BIGINT, sql");
+        new Listing(
+            "name, query_version:INTEGER, first_version:BIGINT, last_version:BIGINT, sql, author, changed_at:TIMESTAMPTZ");
     Numbering numbering = catalog.get().numbering();
     for (Relation relation : catalog.get().relations()) {
       if (relation instanceof Relation.View) {
         List<QueryVersions.Entry> entries = catalog.get().queryVersions(relation).entries();
         for (int place = 0; place < entries.size(); place++) {
           QueryVersions.Entry entry = entries.get(place);
+          Optional<Signatures.Signature> signature = catalog.get().signatures().of(entry.id());
           rows.add(
               relation.name(),
               entry.number(),
@@ -251,7 +254,9 @@ public record SystemTables(
               place + 1 < entries.size()
                   ? numbering.versionOf(entries.get(place + 1).firstVersion() - 1)
                   : null,
-              entry.sql().orElse(null));
+              entry.sql().orElse(null),
+              signature.map(Signatures.Signature::author).orElse(null),
+              signature.map(Signatures.Signature::micros).orElse(null));
         }
       }
     }

@@ -144,6 +144,7 @@ privilege : (ALL PRIVILEGES? | SELECT | CREATE | REFERENCES | identifier) names?
 
 connector
   : CREATE (SOURCE ifNotExists? name INTO | SINK ifNotExists? name FROM) name WITH connectorOptions
+  | CREATE SINK ifNotExists? name FROM name INTO name (WITH connectorOptions)?
   | ALTER (SOURCE | SINK) name SET connectorOptions
   | (CREATE SUBSCRIPTION ifNotExists? | ALTER SUBSCRIPTION) name connectorOptions
   | DROP (SOURCE | SINK | SUBSCRIPTION) (IF EXISTS)? name

@@ -1,6 +1,7 @@
 package dev.dunlin.plan.connect;
 
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
@@ -102,11 +103,19 @@ public record Connector(
     return name + "_state";
   }
 
+  /** The tables that nothing else may write to. */
+  public List<String> filledTables() {
+    return kind == Kind.SUBSCRIPTION
+        ? Lists.concat(tables(), List.of(stateTable()))
+        : option(Option.INTO)
+            .map(history -> List.of(history, history + HistoryTables.STATE_SUFFIX))
+            .orElse(List.of());
+  }
+
   public boolean uses(String other) {
-    if (kind == Kind.SUBSCRIPTION) {
-      return tables().contains(other) || stateTable().equals(other);
-    }
-    return relation.equals(other) || (kind == Kind.SOURCE && rejects().equals(other));
+    return filledTables().contains(other)
+        || (kind != Kind.SUBSCRIPTION && relation.equals(other))
+        || (kind == Kind.SOURCE && rejects().equals(other));
   }
 
   public Connector with(Map<Option, String> changed) {

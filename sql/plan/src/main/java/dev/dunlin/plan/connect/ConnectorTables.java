@@ -83,30 +83,34 @@ public final class ConnectorTables {
         new Field("value", Type.TEXT, true));
   }
 
-  /** A subscription's tables must have no other source of rows. */
+  /** The tables that a subscription or a sink fills must have no other source of rows. */
   public static void checkHasNoFeeder(String table, Catalog catalog) {
-    checkNotUsed(table, catalog, kind -> kind != Connector.Kind.SINK);
+    checkNotUsed(
+        table, catalog, other -> other.kind() == Connector.Kind.SOURCE && other.uses(table));
   }
 
-  /** Only its subscription may write to a table, or that would differ from the database's. */
+  /** Only the connector that fills a table may write to it. */
   public static void checkClientMayWrite(Relation table, Catalog catalog) {
     for (Connector each : catalog.connectors().all()) {
-      if (each.kind() == Connector.Kind.SUBSCRIPTION && each.uses(table.name())) {
+      if (each.filledTables().contains(table.name())) {
         throw filledBy(each, table.name());
       }
     }
   }
 
-  public static SqlException filledBy(Connector subscription, String table) {
+  public static SqlException filledBy(Connector filler, String table) {
     return new SqlException(
             SqlState.WRONG_OBJECT_TYPE,
-            "cannot change table \"%s\": %s fills it".formatted(table, subscription))
-        .withDetail("Write to the database that it follows, or drop the subscription first.");
+            "cannot change table \"%s\": %s fills it".formatted(table, filler))
+        .withDetail(
+            filler.kind() == Connector.Kind.SINK
+                ? "A history is append-only. Give it a retention, or drop the sink first."
+                : "Write to the database that it follows, or drop the subscription first.");
   }
 
-  private static void checkNotUsed(String table, Catalog catalog, Predicate<Connector.Kind> by) {
+  private static void checkNotUsed(String table, Catalog catalog, Predicate<Connector> alsoFills) {
     for (Connector other : catalog.connectors().all()) {
-      if (by.test(other.kind()) && other.uses(table)) {
+      if (other.filledTables().contains(table) || alsoFills.test(other)) {
         throw new SqlException(
             SqlState.DEPENDENTS_EXIST, "%s fills the table \"%s\"".formatted(other, table));
       }
@@ -131,6 +135,10 @@ public final class ConnectorTables {
                 new SqlException(
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s\" does not exist".formatted(connector.relation())));
+    if (Destination.of(connector.options()) == Destination.HISTORY) {
+      HistoryTables.checkNew(connector, relation, catalog);
+      return;
+    }
     Violations.checkStored(relation);
     if (relation.key().isEmpty()
         && connector.kind() == Connector.Kind.SINK
@@ -150,7 +158,7 @@ public final class ConnectorTables {
       if (catalog.level().isAtLeast(Level.V9)) {
         checkSharing(connector, catalog);
       }
-      checkNotUsed(table.name(), catalog, kind -> kind == Connector.Kind.SUBSCRIPTION);
+      checkNotUsed(table.name(), catalog, _ -> false);
       catalog.find(connector.rejects()).ifPresent(found -> checkRejects(connector, found));
     }
   }
@@ -226,7 +234,7 @@ public final class ConnectorTables {
     }
   }
 
-  private static Relation.Table table(String name, int keyWidth, Field... fields) {
+  static Relation.Table table(String name, int keyWidth, Field... fields) {
     return new Relation.Table(
         Relation.UNASSIGNED,
         name,

@@ -9,10 +9,15 @@ import java.util.Map;
 public enum Destination {
   KAFKA,
   POSTGRESQL,
-  WEBHOOK;
+  WEBHOOK,
+  /** A table of this cluster, with a row for each change. */
+  HISTORY;
 
   /** It follows from the options that the sink was created with, so no ALTER changes it. */
   public static Destination of(Map<Option, String> options) {
+    if (options.containsKey(Option.INTO)) {
+      return HISTORY;
+    }
     return options.containsKey(Option.URL)
         ? WEBHOOK
         : options.containsKey(Option.DATABASE) ? POSTGRESQL : KAFKA;
@@ -38,6 +43,7 @@ public enum Destination {
                   Option.SNAPSHOT,
                   Option.PAUSED,
                   Option.ACCEPT_GAP);
+          case HISTORY -> creates ? List.of(Option.RETENTION) : List.of(Option.PAUSED);
         };
     return all.stream()
         .filter(option ->
@@ -52,6 +58,7 @@ public enum Destination {
       case KAFKA -> List.of(Option.BROKERS, Option.TOPIC);
       case POSTGRESQL -> List.of(Option.DATABASE, Option.DATABASE_TABLE);
       case WEBHOOK -> List.of(Option.URL);
+      case HISTORY -> List.of(Option.INTO);
     };
   }
 }

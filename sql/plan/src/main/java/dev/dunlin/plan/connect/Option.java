@@ -83,6 +83,10 @@ public enum Option {
   ACCEPT_GAP(Use.STATEMENT, "true"),
   URL(Use.STATEMENT),
   AUTHORIZATION(Use.STATEMENT),
+  /** The full name of a history sink's table. See {@link HistoryTables}. */
+  INTO(Use.STATEMENT),
+  /** That of a new history table. It is logged in microseconds. */
+  RETENTION(Use.STATEMENT),
   START_VERSION(Use.LEARNED),
   LAYOUT(Use.LEARNED),
   /** Names the history from which a webhook's receiver has its rows. */

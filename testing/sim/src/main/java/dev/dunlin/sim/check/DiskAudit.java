@@ -154,7 +154,8 @@ final class DiskAudit {
                   true));
         }
       }
-    } else if (command instanceof Command.Define(long _, long _, Definition.Replace replace)) {
+    } else if (command
+        instanceof Command.Define(long _, long _, long _, Definition.Replace replace)) {
       replaced.add(replace.views().getFirst().name());
     }
   }
