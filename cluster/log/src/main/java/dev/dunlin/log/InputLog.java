@@ -63,6 +63,7 @@ public final class InputLog {
   private final Outbox out;
   private final Limits limits;
   private final Storage storage;
+  private final Moments moments = new Moments();
   private final Map<Integer, Role> roles = new HashMap<>();
   private final List<Leader> leaders = new ArrayList<>();
   private final Map<Integer, Shard> placed = new TreeMap<>();
@@ -162,6 +163,52 @@ public final class InputLog {
     return roles.get(shard.number()) instanceof Leader leader && leader.committed() > 0;
   }
 
+  /** The replica that leads a shard's log or is taking it over, as far as this node has heard. */
+  public NodeId leader(ShardId shard) {
+    return storage.ballot(shard.number()).leaderIn(requireNonNull(placed.get(shard.number())));
+  }
+
+  /** Tells the replicas that run the shard not to take over yet, if this node is its leader. */
+  public void sayBusy(ShardId shard) {
+    if (roles.get(shard.number()) instanceof Leader leader) {
+      leader.sayBusy();
+    }
+  }
+
+  /** A number that changes whenever another node begins to lead the log, or says it is busy. */
+  public long busyMoment(ShardId shard) {
+    return roles.get(shard.number()) instanceof LogFollower follower ? follower.busyMoment() : 0;
+  }
+
+  /** By the end of a {@link #moment}, no replica had committed the close of this epoch. */
+  public record Lead(long moment, long openEpoch) {
+    static final Lead UNKNOWN = new Lead(0, 0);
+  }
+
+  /** This node's logical time, which never falls. */
+  public long moment() {
+    return moments.present();
+  }
+
+  /**
+   * The latest that is proven of a shard's log. A leader may have been deposed and not know it, so
+   * {@link #openEpoch} alone shows nothing. Each commit here proves more.
+   */
+  public Lead provenLead(ShardId shard) {
+    return switch (roles.get(shard.number())) {
+      case Leader leader -> leader.proof.proven();
+      case Custodian _ -> new Lead(moment(), openEpoch(shard));
+      case null, default -> Lead.UNKNOWN;
+    };
+  }
+
+  /** Has the present moment proven in one round trip, if this node still leads the log. */
+  public void proveLead(ShardId shard) {
+    if (roles.get(shard.number()) instanceof Leader leader) {
+      leader.proof.want();
+    }
+  }
+
   private void beginRound(Shard shard, Ballot ballot) {
     if (leads(shard.id())) {
       out.deposed(shard.id());
@@ -181,11 +228,12 @@ public final class InputLog {
             requireNonNull(newest),
             storage,
             requireNonNull(post),
+            moments,
             advanced,
             () -> out.deposed(shard.id()),
             () -> passedByCursor(number))
         : new LogFollower(
-            shard, storage, requireNonNull(post), advanced, () -> passedByCursor(number));
+            shard, storage, requireNonNull(post), moments, advanced, () -> passedByCursor(number));
   }
 
   private void listLeaders() {

@@ -54,6 +54,7 @@ final class Leader implements Role {
   private final Survey survey;
   private final Recovery recovery;
   private final Quorum quorum;
+  final LeadProof proof;
 
   /** The other keepers, in the shard's order. */
   private final List<Progress> followers = new ArrayList<>();
@@ -62,6 +63,8 @@ final class Leader implements Role {
 
   /** The last record that the followers may be sent. */
   private long flushed;
+
+  private long flushedOpenEpoch;
 
   private long synced;
   private long committed;
@@ -84,6 +87,7 @@ final class Leader implements Role {
       Roster roster,
       Storage storage,
       Post post,
+      Moments moments,
       Runnable advanced,
       Runnable deposed,
       LongSupplier readersPassed) {
@@ -102,6 +106,7 @@ final class Leader implements Role {
     quorum = new Quorum(shard, roster);
     List<NodeId> keepers = shard.keepers();
     place = keepers.indexOf(self);
+    proof = new LeadProof(this.shard, keepers, place, quorum, post, moments);
     for (int keeper = 0; keeper < keepers.size(); keeper++) {
       if (keeper != place) {
         followers.add(
@@ -206,10 +211,21 @@ final class Leader implements Role {
   /** Sends the records that have gathered, and asks for its own copy to be synced. */
   void flush() {
     if (isLevel() && flushed < recordIndex.last()) {
+      proof.sending(recordIndex.last(), flushedOpenEpoch);
       flushed = recordIndex.last();
+      flushedOpenEpoch = recordIndex.openEpoch();
       followers.forEach(this::feed);
       awaitSync();
     }
+    if (isLevel()) {
+      proof.probe();
+    }
+  }
+
+  void sayBusy() {
+    spares.stream()
+        .filter(mates::contains)
+        .forEach(replica -> post.send(replica, new Note.Busy(shard)));
   }
 
   @Override
@@ -218,7 +234,12 @@ final class Leader implements Role {
       case Note.Report report -> hear(from, report.summary());
       case Note.Records fetched -> recovery.take(fetched.records());
       case Note.Synced word -> acknowledge(from, word.index());
-      case Note.Claim _, Note.Fetch _, Note.Trim _, Note.Committed _ ->
+      case Note.Heeded word -> {
+        if (proof.hear(from, word.moment(), flushedOpenEpoch)) {
+          advanced.run();
+        }
+      }
+      case Note.Claim _, Note.Fetch _, Note.Trim _, Note.Committed _, Note.Probe _, Note.Busy _ ->
           throw new IllegalStateException("a note for a replica came to an owner");
     }
   }
@@ -229,6 +250,8 @@ final class Leader implements Role {
     opening = recordIndex.last();
     awaitSync();
     flushed = opening;
+    flushedOpenEpoch = recordIndex.openEpoch();
+    proof.sending(opening, flushedOpenEpoch);
     announceBase();
     followers.forEach(this::feed);
   }
@@ -315,6 +338,7 @@ final class Leader implements Role {
     long reached = Math.min(synced, quorum.committed(everyone));
     if (reached > committed && reached >= opening) {
       committed = reached;
+      proof.committed(committed);
       recordIndex.noteCommitted(new Mark(storage.ballot(shard).stamp(), committed));
       recordIndex.allowReading(committed);
       recordIndex.allowRelease(committed);

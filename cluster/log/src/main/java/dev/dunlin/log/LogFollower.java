@@ -20,6 +20,8 @@ final class LogFollower implements Role {
   private final Runnable advanced;
   private final Intake intake;
   private final LongSupplier readersPassed;
+  private final Moments moments;
+  private long busyMoment;
   private boolean isLevel;
   private long toldCommitted;
 
@@ -28,16 +30,28 @@ final class LogFollower implements Role {
    * a quorum has synced the opening record that follows.
    */
   LogFollower(
-      Shard shard, Storage storage, Post post, Runnable advanced, LongSupplier readersPassed) {
+      Shard shard,
+      Storage storage,
+      Post post,
+      Moments moments,
+      Runnable advanced,
+      LongSupplier readersPassed) {
     this.readersPassed = readersPassed;
     this.shard = shard.id().number();
     leader = storage.ballot(this.shard).leaderIn(shard);
     this.storage = storage;
     recordIndex = storage.recordIndex(this.shard);
     this.post = post;
+    this.moments = moments;
+    busyMoment = moments.end();
     this.advanced = advanced;
     intake = new Intake(storage, this.shard);
     post.send(leader, new Note.Report(this.shard, recordIndex.summary()));
+  }
+
+  /** When its leader last began, or said that it is at work. */
+  long busyMoment() {
+    return busyMoment;
   }
 
   @Override
@@ -56,11 +70,16 @@ final class LogFollower implements Role {
     long committedBefore = committed();
     switch (note) {
       case Note.Claim _ -> {}
+      case Note.Busy _ -> {
+        busyMoment = moments.end();
+        advanced.run();
+      }
+      case Note.Probe probe -> post.send(leader, new Note.Heeded(shard, probe.moment()));
       case Note.Committed word -> toldCommitted = Math.max(toldCommitted, word.index());
       case Note.Fetch fetch -> lend(fetch.first());
       case Note.Records records -> take(records.records());
       case Note.Trim trim -> acknowledgeIf(intake.take(trim.base()));
-      case Note.Report _, Note.Synced _ ->
+      case Note.Report _, Note.Synced _, Note.Heeded _ ->
           throw new IllegalStateException("a note for an owner came to a replica");
     }
     if (committed() > committedBefore) {

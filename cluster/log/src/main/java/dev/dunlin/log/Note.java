@@ -30,6 +30,15 @@ sealed interface Note {
   /** Leader to keeper: my log starts after this base. */
   record Trim(int shard, Base base) implements Note {}
 
+  /** Leader to keeper: answer at once, if you still heed me. See {@link LeadProof}. */
+  record Probe(int shard, long moment) implements Note {}
+
+  /** Keeper to leader: I still did after that moment of yours. */
+  record Heeded(int shard, long moment) implements Note {}
+
+  /** Leader to replica: I am at work, and there is no need to take over. */
+  record Busy(int shard) implements Note {}
+
   static Note read(WireReader in) {
     int shard = in.readInt();
     byte code = in.readByte();
@@ -41,6 +50,9 @@ sealed interface Note {
       case 5 -> new Synced(shard, in.readLong());
       case 6 -> new Committed(shard, in.readLong());
       case 7 -> new Claim(shard);
+      case 8 -> new Probe(shard, in.readLong());
+      case 9 -> new Heeded(shard, in.readLong());
+      case 10 -> new Busy(shard);
       default -> throw new MalformedException("unknown kind of log message " + code);
     };
   }
@@ -49,6 +61,9 @@ sealed interface Note {
     out.writeInt(shard());
     switch (this) {
       case Claim _ -> out.writeByte(7);
+      case Probe probe -> out.writeByte(8).writeLong(probe.moment());
+      case Heeded heeded -> out.writeByte(9).writeLong(heeded.moment());
+      case Busy _ -> out.writeByte(10);
       case Trim trim -> trim.base().write(out.writeByte(1));
       case Report report -> report.summary().write(out.writeByte(2));
       case Fetch fetch -> out.writeByte(3).writeLong(fetch.first());

@@ -34,6 +34,7 @@ final class ShardModel {
   private final Map<Long, Integer> givenBeforeRoster = new HashMap<>();
   private final Map<Turn, Tenure> tenures = new HashMap<>();
   private final Map<Long, List<Shard>> groupsByRouting = new HashMap<>();
+  private final Map<InputLog, InputLog.Lead> questions = new HashMap<>();
   private long trimAsked;
   private int payloads;
 
@@ -57,6 +58,7 @@ final class ShardModel {
       return;
     }
     Tenure tenure = tenure(node);
+    checkProof(node.log);
     long epoch = node.log.openEpoch(id);
     switch (group.random.nextInt(12)) {
       case 0, 1, 2 -> node.run(() -> read(node, group.random.nextInt(20)));
@@ -74,6 +76,21 @@ final class ShardModel {
     }
     if (group.random.nextInt(3) > 0) {
       node.log.flush();
+    }
+  }
+
+  /** A proof of some moment must not take an epoch for open that anybody had read as closed. */
+  private void checkProof(InputLog log) {
+    InputLog.Lead asked = questions.get(log);
+    InputLog.Lead proven = log.provenLead(id);
+    if (asked != null && proven.moment() >= asked.moment()) {
+      assertThat(proven.openEpoch()).isGreaterThanOrEqualTo(asked.openEpoch());
+      questions.remove(log);
+    } else if (asked == null) {
+      questions.put(log, new InputLog.Lead(log.moment(), closes.size()));
+      if (closes.size() % 2 == 0) {
+        log.proveLead(id);
+      }
     }
   }
 

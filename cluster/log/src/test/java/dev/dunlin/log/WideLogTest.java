@@ -193,6 +193,41 @@ class WideLogTest {
   }
 
   @Test
+  void aLeaderProvesItsLeadWithNoSyncAndWithoutThreeKeepers() {
+    owner.closeEpoch(ID);
+    group.settle();
+    stall(1, 2, 3);
+    long moment = owner.moment();
+    assertThat(owner.provenLead(ID).moment()).isLessThan(moment);
+
+    owner.proveLead(ID);
+    owner.flush();
+    group.settleWithout(node(0));
+    assertThat(owner.provenLead(ID)).isEqualTo(new InputLog.Lead(moment, 2));
+  }
+
+  @Test
+  void aDeposedLeaderProvesNothingUntilItHasTheLogBack() {
+    stall(0, 5, 6);
+    takeOver(1);
+    owner.closeEpoch(ID);
+    group.settle();
+    loseWhatIsUnread(0, 5, 6);
+    InputLog deposed = node(0).log;
+    long moment = deposed.moment();
+
+    deposed.proveLead(ID);
+    deposed.flush();
+    group.settle();
+    assertThat(deposed.leads(ID)).as("it has heard nothing").isTrue();
+    assertThat(deposed.provenLead(ID).moment()).isLessThan(moment);
+
+    takeOver(0);
+    assertThat(deposed.provenLead(ID).moment()).isGreaterThanOrEqualTo(moment);
+    assertThat(deposed.provenLead(ID).openEpoch()).isEqualTo(2);
+  }
+
+  @Test
   void ofTwoThatTakeOverAtOnceOneLeads() {
     node(1).log.takeOver(ID);
     node(2).log.takeOver(ID);
