@@ -11,7 +11,6 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.shard.WorkerThread;
@@ -153,6 +152,7 @@ public final class Engine {
                 .toList(),
             environment.memory(),
             environment.observer());
+    membership.excuseEventLoopWhile(localShards::isPlanning);
     shardReplicas =
         new ShardReplicas(environment, localShards, log, TICK_MILLIS, new FromReplicas());
     resourcePressure = new ResourcePressure(environment, localShards);
@@ -237,8 +237,8 @@ public final class Engine {
     return new Starvation.Reading(
         nowMillis,
         nowMillis - health.awakeMillis(),
-        gateway.versionWaits().ownMillis(VersionWaits.Step.PAUSE)
-            + gateway.versionWaits().ownMillisAsGuest());
+        gateway.versionWaits().ownMillis(),
+        resourcePressure.areMostShortOfCpu());
   }
 
   private void synced(long millis) {
@@ -431,6 +431,7 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
+    environment.observer().ownsShards(!next.ring.ownedBy(next.self).isEmpty());
     custody = new Custody(next, log, shardReplicas, membership);
     majority.adopt(next.roster);
     shardReplicas.adopt(next.ring, next.self);
@@ -456,15 +457,7 @@ public final class Engine {
               gateway.events(),
               this::hangUpOnMember);
     } else if (next.roster.isReadable() && next.roster.isServing(next.self)) {
-      guest =
-          new GuestRuntime(
-              next,
-              process,
-              environment,
-              localShards,
-              majority,
-              gateway.versionWaits(),
-              gateway.events());
+      guest = new GuestRuntime(next, process, environment, localShards, majority, gateway.events());
     }
     if (run != null) {
       localShards.reportTo(run);

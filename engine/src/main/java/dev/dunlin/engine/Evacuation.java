@@ -117,8 +117,8 @@ final class Evacuation {
         isStarved = !isStarved;
         announce(
             isStarved
-                ? "this node stands aside: it gets so little CPU that it holds the cluster up. Check its machine's load"
-                : "this node takes part again");
+                ? "this node hands its shard over: it gets so little CPU that it holds the cluster up. Check its machine's load"
+                : "this node may own a shard again");
       }
     }
   }

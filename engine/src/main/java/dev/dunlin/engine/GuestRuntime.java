@@ -6,7 +6,6 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.gateway.hosting.HostedCluster;
@@ -29,7 +28,6 @@ final class GuestRuntime implements HostedCluster.Outbox {
   private final Environment environment;
   private final LocalShards localShards;
   private final Majority majority;
-  private final VersionWaits waits;
   private final Gateway.Events gateway;
 
   private Seat seat;
@@ -42,14 +40,12 @@ final class GuestRuntime implements HostedCluster.Outbox {
       Environment environment,
       LocalShards localShards,
       Majority majority,
-      VersionWaits waits,
       Gateway.Events gateway) {
     this.seat = seat;
     this.process = process;
     this.environment = environment;
     this.localShards = localShards;
     this.majority = majority;
-    this.waits = waits;
     this.gateway = gateway;
     host = Hosts.of(seat.roster).hostOf(seat.self);
     tick();
@@ -65,7 +61,7 @@ final class GuestRuntime implements HostedCluster.Outbox {
     if (session == null) {
       session =
           new HostedCluster(
-              seat.roster, process, sessionCount++, environment, localShards, waits, gateway, this);
+              seat.roster, process, sessionCount++, environment, localShards, gateway, this);
     }
     session.advance();
   }

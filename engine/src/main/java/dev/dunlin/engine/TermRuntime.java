@@ -150,7 +150,6 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
             localShards,
             environment,
             steps,
-            waits,
             this);
     epochs =
         new Epochs(

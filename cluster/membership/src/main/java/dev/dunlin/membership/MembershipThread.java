@@ -10,6 +10,7 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,9 @@ import java.util.random.RandomGenerator;
 public final class MembershipThread {
   private static final long LOOK_MILLIS = 100;
   private static final int STILL_LOOKS_MAX = 50;
+
+  /** Work that every node has to do would take a successor as long, so it gets more time. */
+  private static final int EXCUSED_LOOKS_MAX = 300;
 
   /** A later look means that the whole process was paused. */
   private static final long PAUSE_MILLIS_MIN = 500;
@@ -41,6 +45,8 @@ public final class MembershipThread {
   private long openEpochAtLook;
   private boolean hasStarted;
   private long stillLooks;
+  private long excusedLooks;
+  private volatile BooleanSupplier isDoingSharedWork = () -> false;
   private volatile long lookedMillis;
   private Tenure lastTenure = Tenure.FIRST;
   private volatile Tenure tenure = Tenure.FIRST;
@@ -81,6 +87,11 @@ public final class MembershipThread {
   /** The event loop calls this several times a second, and with each message that it takes. */
   public void eventLoopMoved() {
     hasEventLoopMoved = true;
+  }
+
+  /** Says how to tell that the event loop is at work which all nodes do, such as planning views. */
+  public void excuseEventLoopWhile(BooleanSupplier isAtSharedWork) {
+    isDoingSharedWork = isAtSharedWork;
   }
 
   /** The epoch that is open on this node. Telling it wakes no thread. */
@@ -173,6 +184,9 @@ public final class MembershipThread {
     if (hasEventLoopMoved) {
       hasEventLoopMoved = false;
       stillLooks = 0;
+      excusedLooks = 0;
+    } else if (excusedLooks < EXCUSED_LOOKS_MAX && isDoingSharedWork.getAsBoolean()) {
+      excusedLooks++;
     } else if (++stillLooks == STILL_LOOKS_MAX) {
       out.log("the thread 'hub' is stuck, so this node answers no pings until it moves again");
     }

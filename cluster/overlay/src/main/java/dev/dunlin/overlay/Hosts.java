@@ -26,7 +26,7 @@ public record Hosts(SortedMap<NodeId, NodeId> byGuest) {
     List<Shard> shards = roster.shards();
     Set<NodeId> owners = shards.stream().map(Shard::owner).collect(Collectors.toSet());
     for (Member member : roster.members()) {
-      if (mayBeGuest(member) && !owners.contains(member.id())) {
+      if (member.isTaker() && !owners.contains(member.id())) {
         byGuest.put(member.id(), ownerOfHome(member.id(), shards));
       }
     }
@@ -36,11 +36,6 @@ public record Hosts(SortedMap<NodeId, NodeId> byGuest) {
   /** The host that a node has whenever it is a guest. */
   static NodeId ownerOfHome(NodeId node, List<Shard> shards) {
     return shards.get(Math.floorMod(node.number(), shards.size())).owner();
-  }
-
-  /** A node that is slow or about to go sends its clients to others. */
-  static boolean mayBeGuest(Member member) {
-    return member.isTaker() && !member.slow();
   }
 
   public boolean isGuest(NodeId node) {

@@ -147,8 +147,12 @@ public record Roster(
    * Whether a member takes part in the epochs, as an owner or a guest, and so may serve clients.
    */
   public boolean isServing(NodeId node) {
-    return (hasGuests() && member(node).filter(Hosts::mayBeGuest).isPresent())
+    return (hasGuests() && member(node).filter(Member::isTaker).isPresent())
         || shards.stream().anyMatch(shard -> shard.owner().equals(node));
+  }
+
+  public boolean isSlow(NodeId node) {
+    return member(node).filter(Member::slow).isPresent();
   }
 
   /** The members that decide the next roster. */

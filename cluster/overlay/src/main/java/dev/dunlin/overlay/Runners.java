@@ -11,8 +11,8 @@ import java.util.TreeMap;
 
 /**
  * Who runs each shard beside its owner. Such a <em>spare</em> is a replica that owns nothing and is
- * a {@linkplain Hosts guest}. It runs one shard, since its heap and cores are sized for owning one.
- * Immutable.
+ * a {@linkplain Hosts guest} that is not slow. It runs one shard, since its heap and cores are
+ * sized for owning one. Immutable.
  */
 public final class Runners {
   private final Map<NodeId, Shard> shardsBySpare = new TreeMap<>();
@@ -22,7 +22,7 @@ public final class Runners {
     Hosts hosts = Hosts.of(roster);
     for (Shard shard : roster.shards()) {
       for (NodeId node : shard.group()) {
-        if (hosts.isGuest(node)) {
+        if (hosts.isGuest(node) && !roster.isSlow(node)) {
           shardsBySpare.merge(
               node, shard, (one, other) -> byNeedOf(node).compare(other, one) > 0 ? other : one);
         }

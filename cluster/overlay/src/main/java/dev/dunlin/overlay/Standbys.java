@@ -2,6 +2,7 @@ package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,16 @@ import java.util.stream.Collectors;
 final class Standbys {
   private final Draft draft;
   private final Set<NodeId> owners;
+  private final Set<String> slowMachines;
 
   /** Those of one owner that have a fit standby. */
   private final List<Draft.Group> groups;
 
   private final Map<NodeId, Integer> gains = new TreeMap<>();
 
-  private Standbys(Draft draft, Set<NodeId> owners, List<Draft.Group> owned) {
+  private Standbys(
+      Draft draft, Set<NodeId> owners, Set<String> slowMachines, List<Draft.Group> owned) {
+    this.slowMachines = slowMachines;
     this.draft = draft;
     this.owners = owners;
     groups =
@@ -39,8 +43,13 @@ final class Standbys {
   static void arrange(Draft draft) {
     Map<NodeId, List<Draft.Group>> byOwner =
         draft.groups.stream().collect(Collectors.groupingBy(Draft.Group::owner));
+    Set<String> slowMachines =
+        draft.members.values().stream()
+            .filter(member -> member.slow() && draft.hasGuests())
+            .map(Member::machine)
+            .collect(Collectors.toSet());
     for (List<Draft.Group> owned : byOwner.values()) {
-      Standbys standbys = new Standbys(draft, byOwner.keySet(), owned);
+      Standbys standbys = new Standbys(draft, byOwner.keySet(), slowMachines, owned);
       // While copies or planned moves are under way, the best choice is about to change again.
       if (owned.stream().allMatch(group -> group.isSettled() && group.successor == null)) {
         standbys.evenOut();
@@ -88,13 +97,14 @@ final class Standbys {
 
   /**
    * A node that owns nothing hears of no cuts, unless it is a guest. A guest is the better choice,
-   * since it would have no other shard to run.
+   * since it would have no other shard to run. Those that share a slow node's machine come last.
    */
   private List<NodeId> fitFollowers(Draft.Group group) {
     boolean hasGuests = draft.hasGuests();
     return group.followers().stream()
         .filter(node -> group.complete.contains(node) && owners.contains(node) != hasGuests)
         .filter(node -> !draft.isLeaving(node) && !draft.isSlow(node))
+        .sorted(Comparator.comparing(node -> slowMachines.contains(draft.member(node).machine())))
         .toList();
   }
 }

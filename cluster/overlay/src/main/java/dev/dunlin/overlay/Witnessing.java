@@ -38,6 +38,7 @@ final class Witnessing {
     BACKS_A_REPLICA,
     NONE,
     CROWDS_A_ZONE,
+    /** Only of a newcomer. No commit waits for a slow witness, and a move begins a term. */
     SLOW,
     SHARES_A_MACHINE,
     DRAINING
@@ -57,6 +58,7 @@ final class Witnessing {
 
   private final Map<String, Integer> zoneLimits = new HashMap<>();
   private final Map<NodeId, Integer> loads = new HashMap<>();
+  private final Map<NodeId, Integer> owned = new HashMap<>();
   private final NavigableSet<NodeId> takersByLoad =
       new TreeSet<>(Comparator.comparingInt(this::loadOf).thenComparing(node -> node));
 
@@ -84,6 +86,7 @@ final class Witnessing {
     for (Draft.Group group : draft.groups) {
       group.keepers().forEach(node -> loads.merge(node, 1, Integer::sum));
       loads.merge(group.owner(), OWNER_LOAD, Integer::sum);
+      owned.merge(group.owner(), 1, Integer::sum);
     }
     takersByLoad.addAll(draft.takers());
   }
@@ -164,10 +167,16 @@ final class Witnessing {
     }
   }
 
-  private static boolean isWorthMoving(Choice witness, Choice other) {
+  /** A change of owners alone moves no witness, or each would bring several more rosters. */
+  private boolean isWorthMoving(Choice witness, Choice other) {
     return other.flaw() == witness.flaw()
         ? other.load() + LOAD_GAIN_MIN <= witness.load()
+            && logCountOf(other) + LOAD_GAIN_MIN <= logCountOf(witness)
         : other.flaw().compareTo(witness.flaw()) < 0;
+  }
+
+  private int logCountOf(Choice choice) {
+    return choice.load() - OWNER_LOAD * owned.getOrDefault(choice.node(), 0);
   }
 
   private Optional<Choice> bestNewcomer(Draft.Group group, @Nullable NodeId leaving) {
@@ -199,7 +208,7 @@ final class Witnessing {
     } else if (!hasOneMachine
         && mates.stream().anyMatch(mate -> mate.machine().equals(member.machine()))) {
       return Flaw.SHARES_A_MACHINE;
-    } else if (member.slow()) {
+    } else if (member.slow() && !group.witnesses.nodes.contains(node)) {
       return Flaw.SLOW;
     } else if (needsBacking(member.zone(), group, mates)) {
       return Flaw.BACKS_A_REPLICA;

@@ -31,8 +31,8 @@ import java.util.random.RandomGenerator;
  * @param offload takes the event loop's work on rows
  * @param calendar the time of day, for retention, and for the versions after a cold start
  * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
- * @param machineLoad the part of the machine's or container's cores that all programs have used
- *     since the last call
+ * @param machineLoad the part of the machine's or container's cores that all programs have used, or
+ *     its host has taken, since the last call
  * @param collectorMillis how long the garbage collector has paused the process so far
  */
 public record Environment(
@@ -111,6 +111,9 @@ public record Environment(
 
     /** The node has been drained or removed, and should stop. Called on the event loop. */
     void removed();
+
+    /** If it owns none, its workers should give way to other nodes'. Called on the event loop. */
+    default void ownsShards(boolean ownsAny) {}
 
     /** What an owned shard or a shadow has stored between two cuts. Called on the event loop. */
     default void cut(ShardId shard, LsmTree.Checkpoint delta) {}

@@ -71,9 +71,13 @@ public record NodeStatus(
         : silent.stream().filter(member -> shard.isLogHeldBy(member.id())).toList();
   }
 
-  /** Clients leave a node that is about to lose its shards while it can still answer them. */
+  /**
+   * Clients leave a node that is about to lose its shards while it can still answer them. But a
+   * slow node that can be a guest keeps them.
+   */
   public boolean wantsClients() {
     return ready
-        && roster.member(node).filter(member -> member.isLeaving() || member.slow()).isEmpty();
+        && roster.member(node).filter(Member::isLeaving).isEmpty()
+        && (roster.hasGuests() || !roster.isSlow(node));
   }
 }

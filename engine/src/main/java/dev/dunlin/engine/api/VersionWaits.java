@@ -5,11 +5,9 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalInt;
 
 /** The longest step of each recent version, on whichever node that was. Any thread may call. */
@@ -57,18 +55,12 @@ public final class VersionWaits {
 
   private final Deque<Version> recent = new ArrayDeque<>();
   private final Map<Step, Long> ownMillis = new EnumMap<>(Step.class);
-  private final Map<NodeId, Long> closeMillis = new HashMap<>();
-  private long ownMillisAsGuest;
 
   public synchronized void add(Version version, NodeId self) {
     if (recent.size() == VERSIONS_MAX) {
       recent.removeFirst();
     }
     recent.addLast(version);
-    // A guest that stands still is late as a keeper too.
-    if (version.longest().step() == Step.CLOSE || version.longest().step() == Step.REPLICATION) {
-      closeMillis.merge(version.longest().node(), version.longest().millis(), Long::sum);
-    }
     if (version.longest().node().equals(self)) {
       ownMillis.merge(version.longest().step(), version.longest().millis(), Long::sum);
     }
@@ -84,20 +76,8 @@ public final class VersionWaits {
     return ownMillis.getOrDefault(step, 0L);
   }
 
-  /**
-   * The sum of a node's closes and acknowledgments that were the longest steps of their versions,
-   * since the last call.
-   */
-  public synchronized long takeCloseMillis(NodeId node) {
-    return Objects.requireNonNullElse(closeMillis.remove(node), 0L);
-  }
-
-  /** A guest hears no reports, so its host tells it its {@link #takeCloseMillis}. */
-  public synchronized void addOwnAsGuest(long millis) {
-    ownMillisAsGuest += millis;
-  }
-
-  public synchronized long ownMillisAsGuest() {
-    return ownMillisAsGuest;
+  /** The same of all kinds. */
+  public synchronized long ownMillis() {
+    return ownMillis.values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -255,11 +255,16 @@ public final class BackfillCoordinator {
     logged.addAll(orders);
     if (movesScans
         && resourcePressure.hasDiskForSteps()
-        && backfillPacer.mayStep(resourcePressure.isAnyTight())) {
+        && backfillPacer.mayStep(resourcePressure.isAnyTight() || crowdsSpares())) {
       backfillPacer.weigh(surveys.stream().map(Survey::lastStep).toList());
       backfillPacer.step(plan.scans(), sizes.rows(), readAhead()).forEach(log);
     }
     advance();
+  }
+
+  /** Spares rest if the shortage lasts, and a build can wait better than they can. */
+  private boolean crowdsSpares() {
+    return localShards.hasSpares() && resourcePressure.areMostShortOfCpu();
   }
 
   /** By tag, what the slowest shard has read, with the first shard's count of rows. */

@@ -45,7 +45,7 @@ final class BackfillPacer {
   /** A step may come to nothing, if one build takes another's place meanwhile. */
   private static final int GOVERNS_WITHIN_EPOCHS = 3;
 
-  /** A build goes on slowly even if the live views alone keep memory tight. */
+  /** A build goes on slowly even if the live views alone keep memory or CPU time tight. */
   private static final long TIGHT_GAP_MILLIS = 1_000;
 
   /** A step is to fill about this share of what a pass may hold, at most. */
@@ -144,10 +144,10 @@ final class BackfillPacer {
   }
 
   /** A step's rows stay in memory until a cut is safe, and must not crowd out live input. */
-  boolean mayStep(boolean isMemoryTight) {
+  boolean mayStep(boolean isTight) {
     return unapplied.isEmpty()
         && finished >= stepEpoch
-        && (!isMemoryTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
+        && (!isTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
   }
 
   /**

@@ -5,9 +5,10 @@ import dev.dunlin.overlay.Member;
 import java.util.List;
 
 /**
- * Finds whether this node's machine gives it so little CPU that versions keep waiting for its event
- * loop. Among a hundred machines there is often one such. It is only for clusters with guests,
- * where a shard's standby has nothing else to do, so that giving a shard up is cheap.
+ * Finds whether this node's machine gives it so little CPU that versions keep waiting for its
+ * shard. Among a hundred machines there is often one such. It is only for clusters with guests,
+ * where a shard's standby has nothing else to do, so that giving a shard up is cheap. A guest holds
+ * up nobody, and is never marked.
  */
 public final class Starvation {
   private static final long WINDOW_MILLIS = 1_000;
@@ -20,9 +21,6 @@ public final class Starvation {
 
   /** An event loop that loses less of its time is well. */
   private static final double LOST_PART_MIN = 0.05;
-
-  /** A guest is blamed for the way to its host too, and for the work that its clients bring. */
-  private static final double GUEST_LOST_PART_MIN = 0.4;
 
   /** A new node's or owner's event loop is busy until its code is compiled. */
   private static final long SETTLING_MILLIS = 20_000;
@@ -38,9 +36,11 @@ public final class Starvation {
    * Totals since the process began.
    *
    * @param lostMillis by which the event loop's ticks were overdue
-   * @param blamedMillis of its pauses that were the longest steps of their versions
+   * @param blamedMillis of its steps that were the longest of their versions
+   * @param areMostShort whether most shards are short of CPU now. Some node is always the last, and
+   *     its shard would be no better off elsewhere
    */
-  public record Reading(long nowMillis, long lostMillis, long blamedMillis) {}
+  public record Reading(long nowMillis, long lostMillis, long blamedMillis, boolean areMostShort) {}
 
   private Reading last;
   private double lostPart;
@@ -60,8 +60,8 @@ public final class Starvation {
   }
 
   /**
-   * Returns whether the node should be marked slow. A version blames only one node, so a node that
-   * loses time also follows a slow one on its own machine.
+   * Returns whether the node should be marked slow. A version blames only one node, so an owner
+   * that loses time also follows a slow one on its own machine.
    */
   public boolean judge(Reading reading, boolean isOwner, NodeId self, List<Member> members) {
     long now = reading.nowMillis();
@@ -72,17 +72,16 @@ public final class Starvation {
     }
     wasOwner = isOwner;
     long blamed =
-        now - settlesSinceMillis < SETTLING_MILLIS
+        now - settlesSinceMillis < SETTLING_MILLIS || reading.areMostShort()
             ? 0
             : reading.blamedMillis() - last.blamedMillis();
     lostPart = mean(lostPart, reading.lostMillis() - last.lostMillis(), length);
     blamedPart = mean(blamedPart, blamed, length);
     last = reading;
-    boolean isToBlame =
-        blamedPart >= BLAMED_PART_MIN && (isOwner || lostPart >= GUEST_LOST_PART_MIN);
-    if (now >= markedUntilMillis
+    if (isOwner
+        && now >= markedUntilMillis
         && lostPart >= LOST_PART_MIN
-        && (isToBlame || hasSlowNeighbor(self, members))) {
+        && (blamedPart >= BLAMED_PART_MIN || hasSlowNeighbor(self, members))) {
       markedUntilMillis = now + markMillis;
       markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
     }

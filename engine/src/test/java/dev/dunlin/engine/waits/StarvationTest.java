@@ -11,10 +11,11 @@ import org.junit.jupiter.api.Test;
 class StarvationTest {
   private static final int NOBODY = -1;
 
-  private Starvation.Reading reading = new Starvation.Reading(0, 0, 0);
+  private Starvation.Reading reading = new Starvation.Reading(0, 0, 0, false);
   private final Starvation node = new Starvation(reading);
   private List<Member> members = members(4, NOBODY);
   private boolean isOwner = true;
+  private boolean areMostShort;
 
   @Test
   void lastingBlameMarksItForLongerEachTime() {
@@ -35,8 +36,20 @@ class StarvationTest {
   }
 
   @Test
-  void aGuestFollowsOnlyASlowNodeOfItsOwnSmallMachineAndOnlyIfItLosesTime() {
+  void theLastOfManyBusyNodesIsNotMarked() {
+    areMostShort = true;
+    assertThat(run(100, 600, 700)).isFalse();
+  }
+
+  @Test
+  void aGuestIsNeverMarked() {
     isOwner = false;
+    members = members(4, 1);
+    assertThat(run(100, 600, 700)).isFalse();
+  }
+
+  @Test
+  void anOwnerFollowsOnlyASlowNodeOfItsOwnSmallMachineAndOnlyIfItLosesTime() {
     members = members(4, 1);
     assertThat(run(30, 10, 0)).isFalse();
     members = members(4, 9);
@@ -55,7 +68,8 @@ class StarvationTest {
           new Starvation.Reading(
               reading.nowMillis() + 1_000,
               reading.lostMillis() + lostMillis,
-              reading.blamedMillis() + blamedMillis);
+              reading.blamedMillis() + blamedMillis,
+              areMostShort);
       isMarked = node.judge(reading, isOwner, new NodeId(0), members);
     }
     return isMarked;

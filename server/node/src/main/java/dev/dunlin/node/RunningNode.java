@@ -352,9 +352,9 @@ public final class RunningNode implements AutoCloseable {
             new SecureRandom(),
             InstantSource.system(),
             () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
-            system::getCpuLoad,
+            new MachineLoad(system::getCpuLoad, MachineLoad.LINUX_COUNTERS),
             CollectorPauses::totalMillis,
-            new ToOperator(folder, eventLoop, commentary));
+            new ToOperator(folder, eventLoop, commentary, workers));
     eventLoop.execute(() -> {
       Engine made = new Engine(origin, environment, options.settings());
       engine.complete(made);
@@ -452,8 +452,10 @@ public final class RunningNode implements AutoCloseable {
     private final DataFolder folder;
     private final LoopThread eventLoop;
     private final Commentary commentary;
+    private final Workers workers;
 
-    ToOperator(DataFolder folder, LoopThread eventLoop, Commentary commentary) {
+    ToOperator(DataFolder folder, LoopThread eventLoop, Commentary commentary, Workers workers) {
+      this.workers = workers;
       this.commentary = commentary;
       this.folder = folder;
       this.eventLoop = eventLoop;
@@ -462,6 +464,11 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void log(String line) {
       LOG.log(Level.INFO, line);
+    }
+
+    @Override
+    public void ownsShards(boolean ownsAny) {
+      workers.setPriority(ownsAny ? Priority.EPOCHS : Priority.SPARES);
     }
 
     @Override

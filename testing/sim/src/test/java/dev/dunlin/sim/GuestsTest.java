@@ -114,6 +114,7 @@ class GuestsTest {
     NodeId starved = roster.shards().getFirst().owner();
     List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
     console.scheduler.runFor(21 * SECOND);
+    Roster before = cluster.rosters().newest();
     // Each pause is too short to get it voted out.
     for (int pause = 0; pause < 30; pause++) {
       owners.getFirst().process().orElseThrow().pause();
@@ -126,14 +127,23 @@ class GuestsTest {
     assertThat(after.shards()).map(Shard::owner).doesNotContain(starved);
     assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
     assertThat(console.countRows(on(spare), "SELECT * FROM t")).isEqualTo(rowCount);
+
+    // The rosters are for the mark, the move, and the report that the log's new term has opened.
+    assertThat(after.number()).isLessThanOrEqualTo(before.number() + 3);
+    assertThat(after.shards().stream().map(shard -> shard.witnesses().nodes()))
+        .containsExactlyElementsOf(
+            before.shards().stream().map(shard -> shard.witnesses().nodes()).toList());
+    assertThat(on(owners.getFirst()).status().wantsClients()).isTrue();
+    assertThat(console.outcomes(putFor(owners.getFirst(), SECOND / 10))).containsOnly(Console.DONE);
+    assertThat(console.countRows(on(owners.getFirst()), "SELECT * FROM t")).isEqualTo(rowCount);
   }
 
   @Test
-  void aGuestThatKeepsStandingStillStandsAside() {
-    NodeId starved = on(spare).status().node();
+  void aGuestThatKeepsStandingStillStaysAndCostsNoRoster() {
     Machine writer = owners.getFirst();
     List<CompletableFuture<Database.Saved>> writes = new ArrayList<>();
     console.scheduler.runFor(21 * SECOND);
+    Roster before = cluster.rosters().newest();
     for (int pause = 0; pause < 30; pause++) {
       spare.process().orElseThrow().pause();
       writes.addAll(putFor(writer, 2 * SECOND / 5));
@@ -141,10 +151,8 @@ class GuestsTest {
       writes.addAll(putFor(writer, SECOND / 10));
     }
 
-    assertThat(cluster.rosters().newest().members())
-        .filteredOn(Member::slow)
-        .map(Member::id)
-        .containsExactly(starved);
+    assertThat(cluster.rosters().newest()).isEqualTo(before);
+    writes.addAll(putFor(spare, SECOND / 10));
     assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
   }
 

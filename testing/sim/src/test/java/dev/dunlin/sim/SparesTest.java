@@ -118,6 +118,30 @@ class SparesTest {
   }
 
   @Test
+  void aSpareOnACrowdedMachineRestsSoonUnlessItHidesItsOwner() {
+    third.machine().setLoad(0.78);
+    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 9 * SECOND)).isTrue();
+
+    standby.machine().setLoad(0.95);
+    owner.machine().setSpeed(Speed.USUAL.withRowNanos(2_500_000));
+    assertThat(console.scheduler.poll(() -> standby.spareLagMillis().isEmpty(), 15 * SECOND))
+        .isFalse();
+  }
+
+  @Test
+  void oneCrowdedMachineLengthensNoEpochButManyDo() {
+    long usual = versionsInASecond();
+    owner.machine().setLoad(0.95);
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(versionsInASecond()).isGreaterThanOrEqualTo(usual - 2);
+
+    cluster.machines().forEach(machine -> machine.setLoad(0.7));
+    console.scheduler.runFor(8 * SECOND);
+    assertThat(versionsInASecond()).isLessThan(usual / 2);
+    assertThat(runningSpares()).hasSize(8);
+  }
+
+  @Test
   void aSpareWhoseEventLoopIsStarvedRestsAndThenHoldsUpNobody() {
     third.machine().setSpeed(Speed.USUAL.withCpuSlower(200));
     assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 5 * SECOND)).isTrue();
@@ -152,6 +176,12 @@ class SparesTest {
   void aPlannedMoveGoesToARunningSpareAtOnce() {
     owner.handOver(() -> {});
     assertThat(console.scheduler.runUntil(() -> !standby.progress().isEmpty(), SECOND)).isTrue();
+  }
+
+  private long versionsInASecond() {
+    long before = home.database().status().version();
+    console.scheduler.runFor(SECOND);
+    return home.database().status().version() - before;
   }
 
   private double messagesInASecond() {

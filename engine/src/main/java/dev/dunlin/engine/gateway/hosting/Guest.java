@@ -3,7 +3,6 @@ package dev.dunlin.engine.gateway.hosting;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
-import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.Watches;
@@ -125,7 +124,7 @@ final class Guest {
   }
 
   /** Sends what it lacks, if it has room. */
-  void advance(HostStatus newest, VersionWaits waits) {
+  void advance(HostStatus newest) {
     if (!hasRoom() || !sendBarriers()) {
       return;
     }
@@ -134,9 +133,7 @@ final class Guest {
       missedEpoch = 0;
     }
     if (awaitsStatus || !newest.equals(status)) {
-      // Its earlier hosts have told it of its lateness until this session.
-      long blamedMillis = waits.takeCloseMillis(node);
-      push(new ToGuest.Status(newest, link.takenCount(), isServing() ? blamedMillis : 0));
+      push(new ToGuest.Status(newest, link.takenCount()));
       status = newest;
       awaitsStatus = false;
     }

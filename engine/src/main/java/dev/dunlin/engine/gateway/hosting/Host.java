@@ -11,7 +11,6 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Message;
@@ -66,7 +65,6 @@ public final class Host implements Gateways {
   private final Environment environment;
   private final Cluster cluster;
   private final StepTimer steps;
-  private final VersionWaits waits;
 
   /** Those with a session. */
   private final Map<NodeId, Guest> guests = new TreeMap<>();
@@ -88,7 +86,6 @@ public final class Host implements Gateways {
       LocalShards localShards,
       Environment environment,
       StepTimer steps,
-      VersionWaits waits,
       Cluster cluster) {
     this.self = self;
     this.departures = departures;
@@ -98,7 +95,6 @@ public final class Host implements Gateways {
     this.environment = environment;
     this.cluster = cluster;
     this.steps = steps;
-    this.waits = waits;
     catalogHistory = localShards.catalogHistory();
     unaware = new HashSet<>(departures.hosts().guestsOf(self));
   }
@@ -214,7 +210,7 @@ public final class Host implements Gateways {
   public void advance(HostStatus status) {
     for (Guest guest : List.copyOf(guests.values())) {
       if (!guest.needsCheckpoint()) {
-        guest.advance(status, waits);
+        guest.advance(status);
       } else if (guest.isServing()) {
         // Its gateway will miss epochs, which it takes into account only between sessions.
         endSession(guest.node);

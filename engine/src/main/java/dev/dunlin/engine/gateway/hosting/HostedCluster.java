@@ -9,7 +9,6 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
@@ -64,7 +63,6 @@ public final class HostedCluster implements Cluster {
   private final LocalShards localShards;
   private final CatalogHistory catalogHistory;
   private final Gateway.Events gateway;
-  private final VersionWaits waits;
   private final Outbox out;
   private final HostLink<ToGuest> link;
   private final BatchSender batches;
@@ -97,10 +95,8 @@ public final class HostedCluster implements Cluster {
       int attempt,
       Environment environment,
       LocalShards localShards,
-      VersionWaits waits,
       Gateway.Events gateway,
       Outbox out) {
-    this.waits = waits;
     this.environment = environment;
     this.localShards = localShards;
     this.gateway = gateway;
@@ -178,10 +174,9 @@ public final class HostedCluster implements Cluster {
         }
         catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
       }
-      case ToGuest.Status(HostStatus newest, long takenCount, long blamedMillis) -> {
+      case ToGuest.Status(HostStatus newest, long takenCount) -> {
         adopt(newest);
         answeredCount = takenCount;
-        waits.addOwnAsGuest(blamedMillis);
       }
       case ToGuest.Delivery(int route, long epoch, List<Section> sections) -> {
         openEpoch = Math.max(openEpoch, epoch + 1);

@@ -29,9 +29,8 @@ sealed interface ToGuest {
    * The host's status, which also answers all that the guest has asked about it.
    *
    * @param takenCount how many of the guest's messages the host had taken by then
-   * @param blamedMillis how long the guest was the latest of all nodes, since it was last told
    */
-  record Status(HostStatus status, long takenCount, long blamedMillis) implements ToGuest {}
+  record Status(HostStatus status, long takenCount) implements ToGuest {}
 
   /** A round of a feed has ended with this for the guest. */
   record Delivery(int route, long epoch, List<Section> sections) implements ToGuest {}
@@ -70,9 +69,9 @@ sealed interface ToGuest {
               .writeLong(barrier.epoch())
               .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array()))
               .writeLong(barrier.digest());
-      case Status(HostStatus status, long takenCount, long blamedMillis) -> {
+      case Status(HostStatus status, long takenCount) -> {
         status.write(out.writeByte(2));
-        out.writeLong(takenCount).writeLong(blamedMillis);
+        out.writeLong(takenCount);
       }
       case Missed(long epoch) -> out.writeByte(3).writeLong(epoch);
       case Delivery(int route, long epoch, List<Section> sections) ->
@@ -103,7 +102,7 @@ sealed interface ToGuest {
       case 1 ->
           new Barrier(
               in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong());
-      case 2 -> new Status(HostStatus.read(in), in.readLong(), in.readLong());
+      case 2 -> new Status(HostStatus.read(in), in.readLong());
       case 3 -> new Missed(in.readLong());
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));
       case 5 -> new AskNote(Message.readQuestion(in));

@@ -25,10 +25,12 @@ public enum Shortage {
   /** The same of memory. */
   SPARE_MEMORY(128),
   /** CPU time. It holds nothing back, and only makes epochs longer. */
-  CPU(256);
+  CPU(256),
+  /** Each shard says this or {@link #CPU}. A barrier has it only if at least half say this. */
+  ENOUGH_CPU(512);
 
   /** The bits from this one on tell the spare room on a disk. */
-  private static final int FIRST_ROOM_BIT = 9;
+  private static final int FIRST_ROOM_BIT = 10;
 
   /** Up to one shard in this many is few. */
   private static final int FEW_PART = 3;
@@ -53,16 +55,25 @@ public enum Shortage {
     long shards = 0;
     long lackingDisk = 0;
     long lackingMemory = 0;
+    long cpuBalance = 0;
     for (Map.Entry<Long, Long> entry : shardsByShortages.entrySet()) {
       all |= entry.getKey();
       shards += entry.getValue();
       lackingDisk += SPARE_DISK.isIn(entry.getKey()) ? entry.getValue() : 0;
       lackingMemory += SPARE_MEMORY.isIn(entry.getKey()) ? entry.getValue() : 0;
+      cpuBalance += ENOUGH_CPU.isIn(entry.getKey()) ? entry.getValue() : 0;
+      cpuBalance -= CPU.isIn(entry.getKey()) ? entry.getValue() : 0;
     }
     long ofFew =
         (FEW_PART * lackingDisk <= shards ? SPARE_DISK.bit : 0)
-            | (FEW_PART * lackingMemory <= shards ? SPARE_MEMORY.bit : 0);
+            | (FEW_PART * lackingMemory <= shards ? SPARE_MEMORY.bit : 0)
+            | (cpuBalance < 0 ? ENOUGH_CPU.bit : 0);
     return all & ~ofFew;
+  }
+
+  /** Whether a barrier's bits say that over half of the shards are short of CPU time. */
+  public static boolean areMostShortOfCpu(long shortages) {
+    return CPU.isIn(shortages) && !ENOUGH_CPU.isIn(shortages);
   }
 
   public boolean isIn(long shortages) {

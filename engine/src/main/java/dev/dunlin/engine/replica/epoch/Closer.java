@@ -23,9 +23,6 @@ public final class Closer {
 
   private static final long TRICKLE_MILLIS = 500;
 
-  /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
-  static final int UNFINISHED_MAX = 3;
-
   private final Ring ring;
   private final LocalShards localShards;
   private final CatalogHistory catalogHistory;
@@ -142,7 +139,7 @@ public final class Closer {
     ticks.release().forEach(held -> append(held.shard(), held.command().array()));
     boolean isSetAside = appender.isSetAside(current);
     // Writes wait while an epoch that is set aside is open, and a longer one would gather nothing.
-    boolean isBehind = unfinished > UNFINISHED_MAX && !isSetAside;
+    boolean isBehind = pace.isBehind(unfinished) && !isSetAside;
     if (unfinished > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }

@@ -4,13 +4,10 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Says whether CPU time has been short in about the last second: on this node's cores, or on its
- * whole machine, which it may share with other nodes.
+ * Says how busy the CPU has been in about the last second: this node's cores, or its whole machine,
+ * which it may share with other nodes, whichever is more.
  */
 public final class CpuLoad {
-  /** Above this, results lose more by queueing for a core than they gain by short epochs. */
-  private static final double BUSY_PART = 0.8;
-
   private static final long SAMPLE_MILLIS = 200;
   private static final double AVERAGED_MILLIS = 1_000;
 
@@ -32,7 +29,7 @@ public final class CpuLoad {
     sampledCpuMillis = cpuMillisPerCore.getAsLong();
   }
 
-  boolean isHigh(long nowMillis) {
+  double busyPart(long nowMillis) {
     long millis = nowMillis - sampledAtMillis;
     if (millis >= SAMPLE_MILLIS) {
       long usedMillis = cpuMillisPerCore.getAsLong() - sampledCpuMillis;
@@ -44,6 +41,6 @@ public final class CpuLoad {
         machinePart = machineLoad.getAsDouble();
       }
     }
-    return part > BUSY_PART || machinePart > BUSY_PART;
+    return Math.max(part, machinePart);
   }
 }

@@ -11,7 +11,6 @@ import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.Routes;
-import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
@@ -248,7 +247,7 @@ public final class Epochs {
 
   /** Another node has closed this epoch. */
   public void heardOf(long epoch) {
-    pace.wantAtOnce(epoch);
+    pace.closedElsewhere(epoch);
   }
 
   /** The shard's holders know of no safe cut past this one, and have no delta past the last. */
@@ -323,7 +322,9 @@ public final class Epochs {
       trim();
     }
     straggling.waited(pace.unfinishedMillis());
-    straggling.wasOutrun(spares.outrunMillis());
+    long outrunMillis = spares.outrunMillis();
+    straggling.wasOutrun(outrunMillis);
+    pace.setOutrun(outrunMillis > 0);
     pace.setCutAwaited(localShards.isCutAwaited() || catalogHistory.safeCut() < safeCutWanted);
     localShards.allowWarming(timeline.isOver() && pace.isPrompt());
     if (hasCaughtUp()) {
@@ -342,8 +343,7 @@ public final class Epochs {
       timeline.note(Timeline.Step.STATE, replay.areAllConnected());
       timeline.note(Timeline.Step.REPLAY, localShards.finished() >= start.lastClosed());
       timeline.note(Timeline.Step.NEW_VERSION, hasCaughtUp());
-      if (hasCaughtUp()
-          && catalogHistory.current() - localShards.finished() <= Closer.UNFINISHED_MAX) {
+      if (hasCaughtUp() && !pace.isBehind(catalogHistory.current() - localShards.finished())) {
         timeline.end(replay.repeatedEpochs());
       }
     }
@@ -403,7 +403,7 @@ public final class Epochs {
                 ring.shard(shard).first(),
                 notices,
                 storedCut,
-                diskFull.ownShortages() | (pace.isShortOfCpu() ? Shortage.CPU.bit() : 0)));
+                diskFull.ownShortages() | pace.cpuShortage(straggling.busyPart())));
     ReadAheadLane.of(localShards.worker(shard).readAhead()).ifPresent(part::add);
     if (localShard.equals(localShards.owned().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
@@ -440,7 +440,7 @@ public final class Epochs {
       closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
       readAhead = barrier.readAhead().slowestOf(ring.roster().shards().size());
       straggling.heard(barrier.nodesByCost());
-      pace.adjust(Shortage.CPU.isIn(barrier.shortages()));
+      pace.adjust(barrier.shortages());
       diskFull.heard(barrier.shortages(), finished(), safeCut);
       safeCut = Math.max(safeCut, barrier.storedCut());
     }

@@ -2,10 +2,10 @@ package dev.dunlin.engine.replica.epoch;
 
 import dev.dunlin.core.Loop;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.overlay.Roster;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 
 /**
@@ -30,37 +30,6 @@ public final class Pace {
   /** About how many epochs the usual length is an average of. */
   private static final int USUAL_EPOCHS = 8;
 
-  /** What an epoch's length may grow by, under a load of many writes. */
-  private static final long SLOW_PLAN_MILLIS_MAX = 80;
-
-  /**
-   * Such an epoch stays open for a multiple of the time that the last ones took to finish. Every
-   * epoch has a fixed cost, so the multiple is low only while all nodes have CPU time to spare. See
-   * journal/epochs-paced-by-spare-cpu.md.
-   */
-  private static final double LENGTH_OVER_WORK_MIN = 2.0 / 3;
-
-  private static final double LENGTH_OVER_WORK_MAX = 3;
-
-  /**
-   * An input waits for half of its epoch, and then for that to finish. A shorter wait than this is
-   * not worth CPU time, so a plan that finishes sooner gets longer epochs, up to the next multiple.
-   */
-  private static final long FRESH_ENOUGH_MILLIS = 35;
-
-  private static final long FRESH_LENGTH_OVER_WORK_MAX = 2;
-
-  /**
-   * The time to finish is the median of so many. A checkpoint or a storm slows only a few, and
-   * longer epochs after those would help nothing.
-   */
-  private static final int TIMED_EPOCHS = 15;
-
-  /** The multiple rises far faster than it falls, since an overload costs more than a wait. */
-  private static final double RISE_PER_MILLI = 0.0025;
-
-  private static final double FALL_PER_MILLI = 0.0005;
-
   /** An epoch that takes longer to finish is late. A large cluster gets more. */
   private static final long PROMPT_MILLIS = 400;
 
@@ -71,14 +40,14 @@ public final class Pace {
 
   private static final int HOLDS_IN_EPOCH = 10;
 
+  /** An owner that a spare hides may be so many times as far behind, before it slows all down. */
+  private static final int OUTRUN_FACTOR = 5;
+
   private record Closing(long epoch, long atMillis) {}
 
   private final long epochMillis;
-  private final long longestMillis;
-
-  /** How much longer still an epoch gets while CPU time is short. A large cluster's costs more. */
-  private final long shortageMillis;
-
+  private final EpochLength length;
+  private final int unfinishedMax;
   private final Deque<Closing> unfinished = new ArrayDeque<>();
 
   /**
@@ -93,30 +62,24 @@ public final class Pace {
   private boolean isCutAwaited;
   private final Loop clock;
   private final CpuLoad cpuLoad;
-  private double lengthOverWork = LENGTH_OVER_WORK_MAX;
   private long adjustedAtMillis;
   private long closedAtMillis;
   private long lastClosed;
   private double usualMillis;
-  private final long[] finishMillis = new long[TIMED_EPOCHS];
-  private long finishedCount;
-  private long workMillis;
   private long cutAtMillis;
   private long waryUntilMillis = Long.MIN_VALUE;
   private boolean hasInputSinceCut;
   private boolean isHurried;
+  private boolean isOutrun;
   private long wanted;
   private long wantedInTime;
   private long wantedAtOnce;
+  private long closedElsewhere;
 
   public Pace(Settings settings, Roster roster, Loop clock, CpuLoad cpuLoad) {
-    epochMillis =
-        settings.epochMillis() == Settings.BY_SIZE
-            ? Sizing.epochMillis(roster)
-            : settings.epochMillis();
-    longestMillis =
-        epochMillis + (settings.epochMillis() == Settings.BY_SIZE ? SLOW_PLAN_MILLIS_MAX : 0);
-    shortageMillis = settings.epochMillis() == Settings.BY_SIZE ? Sizing.slackMillis(roster) : 0;
+    length = EpochLength.of(settings, roster);
+    epochMillis = length.leastMillis();
+    unfinishedMax = Sizing.unfinishedMax(roster);
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
     hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
     promptMillis = PROMPT_MILLIS + PROMPT_SLACK_FACTOR * Sizing.slackMillis(roster);
@@ -147,18 +110,26 @@ public final class Pace {
     wantedInTime = Math.max(wantedInTime, epoch);
   }
 
-  /** Whether this node's next barrier should ask for longer epochs. */
-  boolean isShortOfCpu() {
-    return cpuLoad.isHigh(clock.nowMillis());
+  /** The bit by which this node's next barrier says whether it is short of CPU time. */
+  long cpuShortage(double workersBusyPart) {
+    boolean isShort = length.isShortOfCpu(cpuLoad.busyPart(clock.nowMillis()), workersBusyPart);
+    return (isShort ? Shortage.CPU : Shortage.ENOUGH_CPU).bit();
   }
 
   /** Takes that from each barrier. The first node to close an epoch closes it for all. */
-  void adjust(boolean isAnyShortOfCpu) {
-    long millis = Math.max(0, clock.nowMillis() - adjustedAtMillis);
+  void adjust(long shortages) {
+    length.adjust(shortages, Math.max(0, clock.nowMillis() - adjustedAtMillis));
     adjustedAtMillis = clock.nowMillis();
-    double change = (double) millis * (isAnyShortOfCpu ? RISE_PER_MILLI : -FALL_PER_MILLI);
-    lengthOverWork =
-        Math.clamp(lengthOverWork + change, LENGTH_OVER_WORK_MIN, LENGTH_OVER_WORK_MAX);
+  }
+
+  /** Whether so many closed and unfinished epochs are more than is usual. */
+  boolean isBehind(long unfinishedCount) {
+    return unfinishedCount > (isOutrun ? OUTRUN_FACTOR : 1) * (long) unfinishedMax;
+  }
+
+  /** Says whether a spare is ahead of this node, so that no result waits for its workers. */
+  void setOutrun(boolean outrun) {
+    isOutrun = outrun;
   }
 
   /** This node's shards have finished this epoch. */
@@ -167,11 +138,7 @@ public final class Pace {
       waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
     }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
-      finishMillis[(int) (finishedCount++ % TIMED_EPOCHS)] =
-          Math.max(0, clock.nowMillis() - unfinished.removeFirst().atMillis());
-      long[] sorted = Arrays.copyOf(finishMillis, (int) Math.min(finishedCount, TIMED_EPOCHS));
-      Arrays.sort(sorted);
-      workMillis = sorted[sorted.length / 2];
+      length.finishedIn(Math.max(0, clock.nowMillis() - unfinished.removeFirst().atMillis()));
     }
   }
 
@@ -190,22 +157,23 @@ public final class Pace {
     wantedAtOnce = Math.max(wantedAtOnce, epoch);
   }
 
+  /** Another node has closed the epoch. One that was late with the last must not be so again. */
+  void closedElsewhere(long epoch) {
+    closedElsewhere = Math.max(closedElsewhere, epoch);
+  }
+
   /**
    * While the node {@code isBehind}, each epoch is longer than those before. A storm in some routes
    * then barely delays the others, and if all routes are slow, epochs grow until they keep up.
    */
   long dueAtMillis(long epoch, boolean isBehind) {
     long millis = idleMillis;
-    if (epoch <= wantedAtOnce) {
+    if (epoch <= closedElsewhere) {
+      millis = 0;
+    } else if (epoch <= wantedAtOnce) {
       millis = hurriedMillis;
     } else if (epoch <= wantedInTime) {
-      double shortage =
-          (lengthOverWork - LENGTH_OVER_WORK_MIN) / (LENGTH_OVER_WORK_MAX - LENGTH_OVER_WORK_MIN);
-      long millisMax = longestMillis + Math.round(shortage * (double) shortageMillis);
-      long freshMillis =
-          Math.min(FRESH_LENGTH_OVER_WORK_MAX * workMillis, 2 * (FRESH_ENOUGH_MILLIS - workMillis));
-      long pacedMillis = Math.round(lengthOverWork * (double) workMillis);
-      millis = Math.clamp(Math.max(freshMillis, pacedMillis), epochMillis, millisMax);
+      millis = length.millis();
     } else if (epoch <= wanted || isCutAwaited) {
       millis = epochMillis;
     }

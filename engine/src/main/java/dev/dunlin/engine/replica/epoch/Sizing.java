@@ -11,8 +11,28 @@ public final class Sizing {
   private static final int SMALL_CLUSTER = 8;
   private static final double MILLIS_FOR_EACH_DOUBLING = 25;
 
+  /** Of the slack. With spares an epoch is that much shorter, since few have to wait for a node. */
+  private static final double SLACK_PART_WITH_SPARES = 0.6;
+
+  private static final int UNFINISHED_MAX = 3;
+
+  /** There several short epochs are always on their way through the hops. */
+  private static final int UNFINISHED_MAX_WITH_SPARES = 6;
+
   private Sizing() {}
 
+  /** Of an epoch with inputs, while CPU time is plentiful. */
+  static long shortestEpochMillis(Roster roster) {
+    double part = roster.hasGuests() ? SLACK_PART_WITH_SPARES : 1;
+    return EPOCH_MILLIS_MIN + Math.round(part * (double) slackMillis(roster));
+  }
+
+  /** Epochs that may be closed and unfinished at once. Past it, the open epoch grows. */
+  static int unfinishedMax(Roster roster) {
+    return roster.hasGuests() ? UNFINISHED_MAX_WITH_SPARES : UNFINISHED_MAX;
+  }
+
+  /** About how long an epoch lasts under load. */
   public static long epochMillis(Roster roster) {
     return EPOCH_MILLIS_MIN + slackMillis(roster);
   }

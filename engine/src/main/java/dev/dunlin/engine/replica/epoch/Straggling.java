@@ -79,6 +79,7 @@ public final class Straggling {
   private boolean isSlow;
   private int slowWindows;
   private double lastShare;
+  private double busyPart;
   private long longestEpochMillis;
   private long longestOutrunMillis;
   private long markMillis = FIRST_MARK_MILLIS;
@@ -101,6 +102,7 @@ public final class Straggling {
         costs.length == 0
             ? OptionalLong.empty()
             : OptionalLong.of(steps(costs[(costs.length - 1) / 2] / (double) windowMillis));
+    busyPart = workers.stream().mapToLong(Work::millis).average().orElse(0) / (double) windowMillis;
     double share = workers.stream().mapToDouble(Work::share).sum();
     boolean hasGained = share > lastShare * (1 + 1e-6);
     lastShare = share;
@@ -118,8 +120,6 @@ public final class Straggling {
     }
     long excess =
         cost.isPresent() && usualCost.isPresent() ? cost.getAsLong() - usualCost.getAsLong() : 0;
-    double busyPart =
-        workers.stream().mapToLong(Work::millis).average().orElse(0) / (double) windowMillis;
     boolean seemsSlow =
         busyPart >= (hasLateEpochs ? BUSY_PART_MIN : SATURATED_PART_MIN)
             && excess >= SLOW_STEPS_MIN
@@ -147,6 +147,11 @@ public final class Straggling {
   /** Takes how long ago a spare finished an epoch that this node has not. */
   void wasOutrun(long millis) {
     longestOutrunMillis = Math.max(longestOutrunMillis, millis);
+  }
+
+  /** The part of the last window in which the mean worker with a shard was busy. */
+  double busyPart() {
+    return busyPart;
   }
 
   /** What to tell the others, if it has been measured. */

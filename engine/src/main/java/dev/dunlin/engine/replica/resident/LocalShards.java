@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,10 @@ public final class LocalShards {
     void horizonMoved(long oldestWanted);
   }
 
-  /** With more epochs unfinished, a node has no time for work that can wait. */
+  /**
+   * With more epochs unfinished, a node has no time for work that can wait. Among spares, twice as
+   * many are usual.
+   */
   private static final int SLACK_EPOCHS_MAX = 4;
 
   /**
@@ -78,6 +82,7 @@ public final class LocalShards {
 
   private final CatalogHistory catalogHistory;
   private volatile boolean cameFromFormat4;
+  private final AtomicInteger planningCount = new AtomicInteger();
   private final Lifetimes lifetimes;
   private final Archive archive;
   private final Loop eventLoop;
@@ -99,6 +104,7 @@ public final class LocalShards {
   private @Nullable Tap tap;
   private Runnable shadowsCanGoOn = () -> {};
   private int history;
+  private boolean hasSpares;
 
   public LocalShards(
       CatalogHistory catalogHistory,
@@ -145,7 +151,17 @@ public final class LocalShards {
 
   /** Runs a step in which the catalog history applies control records, on the caller's thread. */
   public void plan(Runnable applying) {
-    Format4Stages.keepIf(cameFromFormat4, applying);
+    planningCount.incrementAndGet();
+    try {
+      Format4Stages.keepIf(cameFromFormat4, applying);
+    } finally {
+      planningCount.decrementAndGet();
+    }
+  }
+
+  /** Whether such a step is under way. Any thread may ask. */
+  public boolean isPlanning() {
+    return planningCount.get() > 0;
   }
 
   /** An owned shard has been given a piece whose gateway waits for the outcome. */
@@ -226,7 +242,12 @@ public final class LocalShards {
 
   /** Whether the owned shards keep up with the epochs, so that other work does no harm. */
   public boolean haveSlack() {
-    return catalogHistory.current() - finished() <= SLACK_EPOCHS_MAX;
+    return catalogHistory.current() - finished() <= (hasSpares ? 2L : 1L) * SLACK_EPOCHS_MAX;
+  }
+
+  /** Whether the cluster is of the kind whose shards have spares. */
+  public boolean hasSpares() {
+    return hasSpares;
   }
 
   /** Says whether epochs finish so promptly that there is time for the shards of other nodes. */
@@ -241,6 +262,7 @@ public final class LocalShards {
    */
   public void adopt(Ring ring, NodeId self, Collection<Shard> copies) {
     listener = null;
+    hasSpares = ring.roster().hasGuests();
     boolean keepsHistory = history == ring.roster().histories().current();
     long sharedEpoch = enter(ring.roster().histories());
     shards.clear();
@@ -270,9 +292,12 @@ public final class LocalShards {
     listOwned();
   }
 
-  /** Only owners and guests hear of cuts, and a node that is still copying cannot open them. */
+  /**
+   * Only owners and guests hear of cuts, and a node that is still copying cannot open them. A slow
+   * one is to own nothing.
+   */
   private List<Shard> toKeepWarm(Ring ring, NodeId self) {
-    boolean hearsOfCuts = ring.roster().isServing(self);
+    boolean hearsOfCuts = ring.roster().isServing(self) && !ring.roster().isSlow(self);
     boolean warmsBoth = ring.roster().members().size() > ONE_STANDBY_MEMBERS_MAX;
     return ring.keptBy(self).stream()
         .filter(shard -> warmsBoth || shard.standby().equals(Optional.of(self)))

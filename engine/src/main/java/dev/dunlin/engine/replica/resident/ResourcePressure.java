@@ -59,6 +59,7 @@ public final class ResourcePressure {
   private long shortages;
   private boolean haveMostSpareDisk;
   private boolean haveMostSpareMemory;
+  private boolean areMostShortOfCpu;
   private long recentBytes;
   private long remedyPendingAt = Long.MIN_VALUE;
   private double inputRows;
@@ -123,6 +124,11 @@ public final class ResourcePressure {
 
   public boolean haveMostSpareMemory() {
     return haveMostSpareMemory;
+  }
+
+  /** Whether over half of the shards were short of CPU time, when this node last heard. */
+  public boolean areMostShortOfCpu() {
+    return areMostShortOfCpu;
   }
 
   /** Whether every disk has room beyond its reserve. */
@@ -191,6 +197,7 @@ public final class ResourcePressure {
   public void heard(long clusterShortages) {
     haveMostSpareDisk = !Shortage.SPARE_DISK.isIn(clusterShortages);
     haveMostSpareMemory = !Shortage.SPARE_MEMORY.isIn(clusterShortages);
+    areMostShortOfCpu = Shortage.areMostShortOfCpu(clusterShortages);
     diskRoomBytes = Shortage.diskRoomIn(clusterShortages);
     isAnyDiskShort = (clusterShortages & Shortage.DISK.bit()) != 0;
     isAnyDiskSpent = (clusterShortages & Shortage.DISK_FOR_DELETES.bit()) != 0;

@@ -79,6 +79,10 @@ final class Backlog {
     }
   }
 
+  long ownerFinished() {
+    return ownerFinished;
+  }
+
   long bytes() {
     return bytes;
   }

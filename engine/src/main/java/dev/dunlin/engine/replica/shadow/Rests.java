@@ -13,11 +13,14 @@ import java.util.random.RandomGenerator;
  * they stop and start one by one, and as many run as the machine has room for.
  */
 final class Rests {
-  /** Past this, one owner on the machine has the whole cluster lengthen its epochs. */
-  private static final double CROWDED_PART = 0.8;
+  /**
+   * Of the machine, with what its host takes. Epochs grow and builds slow down at a lower load of
+   * the median machine, so a cluster that is busy all over tries those first.
+   */
+  private static final double CROWDED_PART = 0.75;
 
   /** A spare that starts needs more CPU than one that runs, since its caches are cold. */
-  private static final double ROOMY_PART = 0.6;
+  private static final double ROOMY_PART = 0.65;
 
   private static final long SAMPLE_MILLIS = 1_000;
 
@@ -25,7 +28,13 @@ final class Rests {
    * A spare is of most use in a brief shortage, so only one of this many samples stops it. The
    * random wait is up to as long, and a shard's standby waits as long again.
    */
-  private static final int PATIENCE_SAMPLES = 10;
+  private static final int PATIENCE_SAMPLES = 4;
+
+  /** So many times as long while views are built, since the build should give way first. */
+  private static final int BUILDING_FACTOR = 4;
+
+  /** Spares return within so many samples. */
+  private static final int RETURN_SAMPLES = 10;
 
   /** An event loop that runs under this part of its ticks is starved, as on a busy host. */
   private static final double TICKS_PART_MIN = 0.8;
@@ -44,6 +53,18 @@ final class Rests {
 
   private static final long REST_MILLIS_MAX = 600_000;
 
+  /** A spare that has run for so long was not the cause of the next shortage. */
+  private static final long RUN_LONG_MILLIS = 60_000;
+
+  /**
+   * How things stand with the spare's shard.
+   *
+   * @param isAhead whether the spare has just been well ahead of its owner. It then hides that, and
+   *     is worth more than its CPU
+   * @param isBuilding whether some view is being built
+   */
+  record Standing(boolean isStandby, boolean isAhead, boolean isBuilding) {}
+
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
   private final long tickMillis;
@@ -60,6 +81,7 @@ final class Rests {
   private long restMillis;
   private long changedAtMillis;
   private boolean isResting;
+  private boolean wasAhead;
 
   Rests(DoubleSupplier machineLoad, RandomGenerator random, long tickMillis) {
     this.tickMillis = tickMillis;
@@ -72,7 +94,8 @@ final class Rests {
   }
 
   /** Call at each tick, on a node that has a shard to run as a spare. */
-  void review(boolean isStandby, long nowMillis) {
+  void review(Standing standing, long nowMillis) {
+    wasAhead |= standing.isAhead();
     lateTicks = nowMillis - tickedAtMillis.orElse(nowMillis) > 2 * tickMillis ? lateTicks + 1 : 0;
     tickedAtMillis = OptionalLong.of(nowMillis);
     long millis = nowMillis - sampledAtMillis.orElse(nowMillis);
@@ -88,16 +111,21 @@ final class Rests {
     boolean callsForChange =
         isResting
             ? load < ROOMY_PART && !isStarved && nowMillis - changedAtMillis >= restMillis
-            : load > CROWDED_PART;
+            : load > CROWDED_PART && !wasAhead;
+    wasAhead = false;
     streak = callsForChange ? streak + 1 : 0;
     if (streak == 1) {
-      randomSamples = random.nextInt(PATIENCE_SAMPLES);
+      randomSamples = random.nextInt(isResting ? RETURN_SAMPLES : PATIENCE_SAMPLES);
     }
+    int patience =
+        PATIENCE_SAMPLES
+            * (standing.isStandby() ? 2 : 1)
+            * (standing.isBuilding() ? BUILDING_FACTOR : 1);
     if (isResting && streak > randomSamples) {
       change(nowMillis);
     } else if (starvedSamples >= STARVED_SAMPLES
         || lateTicks >= LATE_TICKS
-        || streak >= randomSamples + PATIENCE_SAMPLES * (isStandby ? 2 : 1)) {
+        || streak >= randomSamples + patience) {
       begin(nowMillis);
     }
   }
@@ -105,7 +133,7 @@ final class Rests {
   /** The spare is to rest now. One that has long run well starts again with the shortest rest. */
   void begin(long nowMillis) {
     if (!isResting) {
-      boolean hasRunLong = nowMillis - changedAtMillis > REST_MILLIS_MAX;
+      boolean hasRunLong = nowMillis - changedAtMillis > RUN_LONG_MILLIS;
       restMillis = Math.clamp(hasRunLong ? 0 : 2 * restMillis, REST_MILLIS_MIN, REST_MILLIS_MAX);
       change(nowMillis);
     }

@@ -244,8 +244,8 @@ public final class ShardReplicas {
   private void tick(Placed now) {
     boolean wasResting = rests.isResting();
     now.spare()
-        .map(shard -> shard.standby().equals(Optional.of(now.self())))
-        .ifPresent(isStandby -> rests.review(isStandby, environment.eventLoop().nowMillis()));
+        .ifPresent(
+            shard -> rests.review(standingOf(shard, now), environment.eventLoop().nowMillis()));
     advance();
     for (Running one : running.values()) {
       one.replica().tick(!awaitedCopies(one.whole(), now.self()).isEmpty());
@@ -266,6 +266,14 @@ public final class ShardReplicas {
       arrange(now);
     }
     now.spare().ifPresent(this::announceRest);
+  }
+
+  private Rests.Standing standingOf(Shard spare, Placed now) {
+    Running one = running.get(spare.id());
+    return new Rests.Standing(
+        spare.standby().equals(Optional.of(now.self())),
+        one != null && one.replica().isAhead(),
+        !localShards.catalogHistory().epochCatalog().building().isEmpty());
   }
 
   /** Rows that nobody takes would still cost this node and their senders CPU. */

@@ -3,14 +3,33 @@ package dev.dunlin.engine.replica.epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.machine.protocol.Shortage;
+import dev.dunlin.overlay.LargeLayout;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** When a node of a small cluster closes epochs and calls for cuts. */
+/** When a node closes epochs and calls for cuts. */
 class PaceTest {
   private static final Roster SMALL = new Roster(0, 1, List.of(), List.of(), 32, false, 0);
+  private static final Roster LARGE =
+      new Roster(
+              0,
+              1,
+              IntStream.range(0, 120)
+                  .mapToObj(number -> new Member(new NodeId(number), "n:" + number, "m", ""))
+                  .toList(),
+              List.of(),
+              32,
+              false,
+              120)
+          .foundedAs(0, new LargeLayout(1, 1, 3));
   private static final long EPOCH_MILLIS = Sizing.epochMillis(SMALL);
   private static final long CUT_MILLIS = Settings.DEFAULT.checkpointMillis();
 
@@ -18,9 +37,12 @@ class PaceTest {
   private long cpuMillis;
   private double machineLoad;
   private long lastEpoch;
-  private final Pace pace =
-      new Pace(
-          Settings.DEFAULT, SMALL, new Clock(), new CpuLoad(() -> cpuMillis, () -> machineLoad, 0));
+  private double workersBusyPart;
+
+  /** How many other shards have enough CPU time. */
+  private long wellCount = 4;
+
+  private Pace pace = paceOf(SMALL);
 
   @Test
   void anEpochClosesSoonerTheMoreItIsWanted() {
@@ -97,6 +119,48 @@ class PaceTest {
     assertThat(lengthAfter(20_000, 0.2, 300)).isEqualTo(100);
   }
 
+  @Test
+  void anEpochThatAnotherNodeHasClosedIsDueAtOnce() {
+    pace = paceOf(LARGE);
+    pace.closedElsewhere(1);
+    assertThat(pace.dueAtMillis(1, false)).isZero();
+  }
+
+  @Test
+  void amongSparesNeitherSlowVersionsNorOneBusyMachineLengthenEpochs() {
+    pace = paceOf(LARGE);
+    machineLoad = 1;
+    assertThat(lengthAfter(20_000, 1, 400)).isEqualTo(Sizing.shortestEpochMillis(LARGE));
+  }
+
+  @Test
+  void amongSparesEpochsGrowWhileMostMachinesOrWorkersAreBusy() {
+    pace = paceOf(LARGE);
+    long least = Sizing.shortestEpochMillis(LARGE);
+    wellCount = 0;
+    machineLoad = 0.7;
+    assertThat(lengthAfter(6_000, 0.3, 100)).isGreaterThan(2 * least);
+    machineLoad = 0.5;
+    assertThat(lengthAfter(20_000, 0.3, 100)).isEqualTo(least);
+    workersBusyPart = 0.9;
+    assertThat(lengthAfter(6_000, 0.3, 100)).isGreaterThan(2 * least);
+  }
+
+  private Pace paceOf(Roster roster) {
+    return new Pace(
+        Settings.DEFAULT, roster, new Clock(), new CpuLoad(() -> cpuMillis, () -> machineLoad, 0));
+  }
+
+  /** Guests report too, but not on their CPU time. */
+  private Map<Long, Long> shardsByShortages() {
+    Map<Long, Long> counts = new HashMap<>(Map.of(0L, 10L));
+    if (wellCount > 0) {
+      counts.put(Shortage.ENOUGH_CPU.bit(), wellCount);
+    }
+    counts.merge(pace.cpuShortage(workersBusyPart), 1L, Long::sum);
+    return counts;
+  }
+
   /** Runs epochs that each take so long to finish, and gives the length of the last. */
   private long lengthAfter(long millis, double cpuPart, long workMillis) {
     long length = 0;
@@ -105,7 +169,7 @@ class PaceTest {
       nowMillis += workMillis;
       cpuMillis += Math.round(cpuPart * (double) workMillis);
       pace.finished(lastEpoch);
-      pace.adjust(pace.isShortOfCpu());
+      pace.adjust(Shortage.ofCluster(shardsByShortages()));
       pace.wantInTime(lastEpoch + 1);
       length = pace.dueAtMillis(lastEpoch + 1, false) - pace.closedAtMillis();
     }
