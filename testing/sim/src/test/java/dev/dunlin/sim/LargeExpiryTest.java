@@ -154,7 +154,11 @@ class LargeExpiryTest {
     shop.console.await(live.next());
     shop.limitPasses(60_000);
     shop.define("ALTER TABLE events SET (event_time = 'at', retention = '30 days')");
-    shop.console.awaitUntil(() -> !shop.database().viewStates().isEmpty());
+    // At once, so that the change comes before the order to rebuild.
+    assertThat(
+            shop.console.scheduler.runUntil(
+                () -> !shop.database().viewStates().isEmpty(), 60_000_000))
+        .isTrue();
     change.run();
     shop.console.scheduler.runFor(15_000_000);
     shop.write("DELETE FROM events WHERE id = -1");
