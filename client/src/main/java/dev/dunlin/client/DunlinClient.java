@@ -55,7 +55,7 @@ public final class DunlinClient implements AutoCloseable {
 
   /** The same, with this login or with none, whatever the environment says. */
   public static NodeInfo status(String address, Optional<Login> login, Duration timeout) {
-    return askOnce(address, login, new Request.Status(), timeout);
+    return ((Response.Status) askOnce(address, login, new Request.Status(), timeout)).node();
   }
 
   /**
@@ -74,11 +74,21 @@ public final class DunlinClient implements AutoCloseable {
     askOnce(address, Login.find(List.of(address)), new Request.Remove(member, force), timeout);
   }
 
-  private static NodeInfo askOnce(
+  /**
+   * Has the node at {@code address} ask that the cluster go to a level, for good. It does not wait
+   * for that, and returns the level that governs now.
+   */
+  public static int raiseLevel(String address, int level, Duration timeout) {
+    Request request = new Request.RaiseLevel(level);
+    return ((Response.Level) askOnce(address, Login.find(List.of(address)), request, timeout))
+        .number();
+  }
+
+  private static Response askOnce(
       String address, Optional<Login> login, Request request, Duration timeout) {
     Connection connection = Connection.open(Nodes.parse(address), login, timeout, (_, _) -> {});
     try {
-      return ((Response.Status) Retries.await(connection.ask(request), timeout.toNanos())).node();
+      return Retries.await(connection.ask(request), timeout.toNanos());
     } finally {
       connection.abandon("the client was closed");
     }

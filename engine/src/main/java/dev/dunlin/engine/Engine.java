@@ -353,6 +353,9 @@ public final class Engine {
     syncPace.setSlack(Sizing.slackMillis(roster));
     // What has gathered belongs to the last roster.
     log.flush();
+    if (newest == null || roster.levels().floor() > newest.levels().floor()) {
+      environment.observer().reached(roster.levels().floor());
+    }
     rosterNumber = roster.number();
     newest = roster;
     if (seat != null
@@ -551,6 +554,11 @@ public final class Engine {
     @Override
     public void removed() {
       environment.eventLoop().execute(environment.observer()::removed);
+    }
+
+    @Override
+    public void leftBehind(int level) {
+      environment.eventLoop().execute(() -> environment.observer().leftBehind(level));
     }
 
     @Override

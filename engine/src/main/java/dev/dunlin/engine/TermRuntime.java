@@ -88,7 +88,8 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   private final BackfillCoordinator backfillCoordinator;
   private final boolean ownsFirstShard;
   private final Environment environment;
-  private boolean hasLoggedUpgrade;
+  private Level wantedLevel;
+  private Level loggedLevel = Level.V5;
   private boolean hasBegunRenumbering;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
@@ -114,6 +115,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     network = environment.network();
     memory = environment.memory();
     this.seat = seat;
+    wantedLevel = Level.servingAt(seat.roster.levels().floor());
     this.log = log;
     this.localShards = localShards;
     this.spares = spares;
@@ -194,6 +196,7 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   /** Takes a later roster of the term, in which guests may have come and gone. */
   void adopt(Roster roster) {
+    wantedLevel = Level.servingAt(roster.levels().floor());
     epochs.adopt(roster);
     for (NodeId guest : departures.adopt(roster)) {
       host.left(guest);
@@ -433,18 +436,17 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   }
 
   /**
-   * Says whether the newest level governs, and otherwise calls for it. The cluster must be live:
-   * every epoch in which an older release logged anything has then closed, and keeps its level.
+   * Calls for the roster's level until it governs, and says whether the present one serves clients.
+   * The cluster must be live: every epoch in which an older release logged anything has then
+   * closed, and keeps its level.
    */
   private boolean settleLevel() {
-    if (epochCatalog().catalog().level() == Level.NEWEST) {
-      return true;
+    Level governing = epochCatalog().catalog().level();
+    if (ownsFirstShard && !governing.isAtLeast(wantedLevel) && loggedLevel != wantedLevel) {
+      loggedLevel = wantedLevel;
+      log(new Command.Upgrade(wantedLevel));
     }
-    if (ownsFirstShard && !hasLoggedUpgrade) {
-      hasLoggedUpgrade = true;
-      log(new Command.Upgrade(Level.NEWEST));
-    }
-    return false;
+    return governing.servesClients();
   }
 
   /** Says whether versions are past those of any lost history, and otherwise calls for that. */

@@ -51,6 +51,9 @@ public sealed interface Request {
   /** Answered as a {@link Drain} is. */
   record Remove(NodeId node, boolean force) implements Request {}
 
+  /** Answered with the level that governs, once the node has begun to ask for this one. */
+  record RaiseLevel(int level) implements Request {}
+
   /**
    * Finds a relation by its name.
    *
@@ -148,6 +151,7 @@ public sealed interface Request {
       case Drain drain -> out.writeByte('L').writeInt(drain.node().number());
       case Remove remove ->
           out.writeByte('R').writeInt(remove.node().number()).writeBoolean(remove.force());
+      case RaiseLevel raise -> out.writeByte('V').writeInt(raise.level());
       case Describe describe -> {
         out.writeByte('D').writeString(describe.name()).writeBoolean(describe.asksStamp());
         describe.after().ifPresent(out::writeLong);
@@ -191,6 +195,7 @@ public sealed interface Request {
           case 'P' -> new Ping(readOptionalLong(in));
           case 'L' -> new Drain(new NodeId(in.readInt()));
           case 'R' -> new Remove(new NodeId(in.readInt()), in.readBoolean());
+          case 'V' -> new RaiseLevel(in.readInt());
           case 'D' ->
               new Describe(
                   in.readString(), in.remaining() > 0 && in.readBoolean(), readOptionalLong(in));

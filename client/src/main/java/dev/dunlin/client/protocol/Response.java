@@ -42,6 +42,8 @@ public sealed interface Response {
     }
   }
 
+  record Level(int number) implements Response {}
+
   record Described(RelationInfo relation) implements Response {}
 
   record Written(long version, LongColumn positions) implements Response {}
@@ -72,6 +74,7 @@ public sealed interface Response {
           out.writeLong(pong.cluster());
         }
       }
+      case Level level -> out.writeByte('V').writeInt(level.number());
       case Described described -> writeRelation(described.relation(), out.writeByte('D'));
       case Written written ->
           out.writeByte('W')
@@ -100,6 +103,7 @@ public sealed interface Response {
                   in.readLong(),
                   in.readLong(),
                   in.remaining() > 0 ? in.readLong() : 0);
+          case 'V' -> new Level(in.readInt());
           case 'D' -> new Described(readRelation(in));
           case 'W' -> new Written(in.readLong(), readPositions(in));
           case 'B' -> new Backup(new Bytes(in.readBytes()));

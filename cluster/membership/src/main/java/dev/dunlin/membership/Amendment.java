@@ -93,7 +93,8 @@ record Amendment(Roster changed, List<NodeId> left) {
         roster.routing(),
         roster.descent(),
         roster.resting(),
-        roster.large());
+        roster.large(),
+        roster.levels());
   }
 
   private static <T> List<T> fresh(List<T> before, List<T> after) {

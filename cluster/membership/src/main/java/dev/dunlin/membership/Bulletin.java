@@ -37,6 +37,9 @@ final class Bulletin {
 
   private static List<String> changes(View before, View after) {
     List<String> changes = new ArrayList<>();
+    if (after.roster.levels().floor() > before.roster.levels().floor()) {
+      changes.add("the level is raised to " + after.roster.levels().floor());
+    }
     for (Member member : after.roster.members()) {
       Optional<Member> old = before.member(member.id());
       if (old.isEmpty()) {

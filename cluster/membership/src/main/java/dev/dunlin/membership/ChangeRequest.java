@@ -4,6 +4,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.overlay.LevelRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,6 +19,7 @@ import java.util.OptionalLong;
  * @param renew whether it needs a new roster, even one with no change
  * @param lost the peers to or from which a message may be lost, or itself if all may be
  * @param commonEpoch as in {@link dev.dunlin.overlay.Facts}
+ * @param raiseTo the level to which an operator wants the floor raised, or 0
  */
 record ChangeRequest(
     long process,
@@ -33,9 +35,18 @@ record ChangeRequest(
     List<ShardId> warm,
     OptionalLong commonEpoch,
     List<NodeId> drain,
-    List<Removal> remove) {
+    List<Removal> remove,
+    int raiseTo) {
 
-  record Seat(String machine, String zone) {}
+  record Seat(String machine, String zone, LevelRange release) {
+    void write(WireWriter out) {
+      release.write(out.writeString(machine).writeString(zone));
+    }
+
+    static Seat read(WireReader in) {
+      return new Seat(in.readString(), in.readString(), LevelRange.read(in));
+    }
+  }
 
   record Removal(NodeId node, boolean force) {}
 
@@ -60,7 +71,8 @@ record ChangeRequest(
         && warm.isEmpty()
         && commonEpoch.isEmpty()
         && drain.isEmpty()
-        && remove.isEmpty();
+        && remove.isEmpty()
+        && raiseTo == 0;
   }
 
   /** Whether the cluster may be standing still until it is heard. */
@@ -88,7 +100,8 @@ record ChangeRequest(
         List.of(),
         OptionalLong.empty(),
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   ChangeRequest numbered(long number) {
@@ -106,15 +119,14 @@ record ChangeRequest(
         warm,
         commonEpoch,
         drain,
-        remove);
+        remove,
+        raiseTo);
   }
 
   void write(WireWriter out) {
     out.writeLong(process)
         .writeLong(sequence)
-        .writeList(
-            seat.stream().toList(),
-            (it, list) -> list.writeString(it.machine()).writeString(it.zone()))
+        .writeList(seat.stream().toList(), Seat::write)
         .writeEnum(fitness)
         .writeBoolean(stopping)
         .writeBoolean(changesSlow)
@@ -126,15 +138,15 @@ record ChangeRequest(
         .writeList(warm, (shard, list) -> list.writeInt(shard.number()))
         .writeList(commonEpoch.stream().boxed().toList(), (epoch, list) -> list.writeLong(epoch))
         .writeList(drain, (node, list) -> list.writeInt(node.number()))
-        .writeList(
-            remove, (it, list) -> list.writeInt(it.node().number()).writeBoolean(it.force()));
+        .writeList(remove, (it, list) -> list.writeInt(it.node().number()).writeBoolean(it.force()))
+        .writeInt(raiseTo);
   }
 
   static ChangeRequest read(WireReader in) {
     return new ChangeRequest(
         in.readLong(),
         in.readLong(),
-        in.readList(list -> new Seat(list.readString(), list.readString())).stream().findFirst(),
+        in.readList(Seat::read).stream().findFirst(),
         in.readEnum(Fitness.class),
         in.readBoolean(),
         in.readBoolean(),
@@ -146,6 +158,7 @@ record ChangeRequest(
         in.readList(list -> new ShardId(list.readInt())),
         in.readList(WireReader::readLong).stream().mapToLong(Long::longValue).findFirst(),
         in.readList(list -> new NodeId(list.readInt())),
-        in.readList(list -> new Removal(new NodeId(list.readInt()), list.readBoolean())));
+        in.readList(list -> new Removal(new NodeId(list.readInt()), list.readBoolean())),
+        in.readInt());
   }
 }

@@ -30,6 +30,7 @@ final class Drafter {
   Optional<Roster> draft(Roster roster, Evidence evidence, List<NodeId> absent) {
     return place(roster, evidence, absent)
         .or(() -> rest(roster))
+        .map(next -> next.with(evidence.levelsAmong(next.members())))
         .map(next -> Terms.assign(roster, next, evidence.losses()));
   }
 

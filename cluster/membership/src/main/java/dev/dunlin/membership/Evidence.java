@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.LevelRange;
+import dev.dunlin.overlay.Levels;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
@@ -41,7 +43,9 @@ final class Evidence {
   private final Map<NodeId, Boolean> slow = new TreeMap<>();
   private final Map<NodeId, Boolean> spent = new TreeMap<>();
   private final List<Terms.Loss> losses = new ArrayList<>();
+  private final Map<String, LevelRange> releases = new TreeMap<>();
   private boolean renew;
+  private boolean isRaiseAsked;
 
   /**
    * Only change requests made under this roster come here. A process that knows the roster and is
@@ -56,6 +60,7 @@ final class Evidence {
 
   private void add(String address, ChangeRequest changeRequest) {
     Optional<Member> member = view.memberAt(address);
+    int floor = view.roster.levels().floor();
     if (view.names(address, changeRequest.process())) {
       seated.put(member.orElseThrow().id(), changeRequest);
       changeRequest.lost().forEach(peer -> losses.add(new Terms.Loss(member.get().id(), peer)));
@@ -68,8 +73,10 @@ final class Evidence {
       if (changeRequest.stopping()) {
         stop.add(member.get().id());
       }
-    } else if (changeRequest.seat().isPresent()) {
+      isRaiseAsked |= changeRequest.raiseTo() == floor + 1;
+    } else if (changeRequest.seat().filter(seat -> seat.release().contains(floor)).isPresent()) {
       ChangeRequest.Seat seat = changeRequest.seat().get();
+      releases.put(address, seat.release());
       started.add(new Facts.Started(address, seat.machine(), seat.zone(), changeRequest.process()));
       member
           .filter(_ -> view.isVoter(address))
@@ -99,6 +106,23 @@ final class Evidence {
   /** How many voters that are down ask to be named. */
   int returnedCount() {
     return returned.size();
+  }
+
+  /**
+   * Whether the next roster raises the floor. All members are ahead by this roster, and no process
+   * of the earlier release asks to be named, so neither roster lets such a process act.
+   */
+  boolean raisesFloor() {
+    Levels levels = view.roster.levels();
+    return isRaiseAsked
+        && levels.behind(view.roster.members()).isEmpty()
+        && releases.values().stream().allMatch(release -> release.contains(levels.floor() + 1));
+  }
+
+  /** The levels of a next roster with these members. */
+  Levels levelsAmong(List<Member> members) {
+    Levels levels = view.roster.levels();
+    return raisesFloor() ? Levels.at(levels.floor() + 1) : levels.among(members, releases);
   }
 
   List<Terms.Loss> losses() {
@@ -170,6 +194,16 @@ final class Evidence {
             .flatMapToLong(changeRequest -> changeRequest.commonEpoch().stream())
             .min();
     return new Facts(
-        started, down, drain, stop, remove, slow, spent, complete, warm, commonEpoch, renew);
+        started,
+        down,
+        drain,
+        stop,
+        remove,
+        slow,
+        spent,
+        complete,
+        warm,
+        commonEpoch,
+        renew || raisesFloor());
   }
 }

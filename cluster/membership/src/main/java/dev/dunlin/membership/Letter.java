@@ -10,11 +10,12 @@ import dev.dunlin.overlay.RosterCodec;
 /**
  * A message as it travels.
  *
+ * @param level the floor of the sender's newest roster, which decides the form of the rest. It and
+ *     the cluster come first in every release, so that any node can tell that it is left behind
  * @param rosterNumber the sender's newest, or 0 if it has none and so knows no cluster
  * @param branch that roster's, as in {@link dev.dunlin.overlay.Descent#branch}
  */
-record Letter(long cluster, long rosterNumber, long branch, Message message) {
-  private static final int FORMAT_VERSION = 2;
+record Letter(int level, long cluster, long rosterNumber, long branch, Message message) {
 
   /** More than a jumbo frame. */
   private static final byte[] PADDING = new byte[10_000];
@@ -37,11 +38,16 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
   }
 
   static Letter under(Roster roster, Message message) {
-    return new Letter(roster.cluster(), roster.number(), roster.descent().branch(), message);
+    return new Letter(
+        roster.levels().floor(),
+        roster.cluster(),
+        roster.number(),
+        roster.descent().branch(),
+        message);
   }
 
   void write(WireWriter out) {
-    out.writeInt(FORMAT_VERSION).writeLong(cluster).writeLong(rosterNumber).writeLong(branch);
+    out.writeInt(level).writeLong(cluster).writeLong(rosterNumber).writeLong(branch);
     write(message, out);
   }
 
@@ -97,12 +103,12 @@ record Letter(long cluster, long rosterNumber, long branch, Message message) {
   }
 
   static Letter read(WireReader in) {
-    int version = in.readInt();
-    if (version != FORMAT_VERSION) {
-      throw new MalformedException("it has the unknown format version " + version);
-    }
     return new Letter(
-        in.readLong(), in.readLong(), in.readLong(), readMessage(in.readEnum(Kind.class), in));
+        in.readInt(),
+        in.readLong(),
+        in.readLong(),
+        in.readLong(),
+        readMessage(in.readEnum(Kind.class), in));
   }
 
   private static Message.OfRoster readRelayed(WireReader in) {

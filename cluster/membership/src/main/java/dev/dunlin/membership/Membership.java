@@ -67,6 +67,9 @@ public final class Membership {
     /** This node is no longer a member. */
     void removed();
 
+    /** The cluster is at a level at which this release cannot run. The process must end. */
+    void leftBehind(int level);
+
     void log(String line);
   }
 
@@ -93,7 +96,7 @@ public final class Membership {
 
   private boolean wasNamed;
   private boolean wasSeated;
-  private boolean isRemoved;
+  private boolean hasLeft;
   private long askedMillis = Self.LONG_AGO;
   private long seedsAskedMillis = Self.LONG_AGO;
   private long ignoredMillis = Self.LONG_AGO;
@@ -206,7 +209,15 @@ public final class Membership {
 
   /** Throws {@link MalformedException}, having changed nothing, if the message cannot be read. */
   public void receive(String fromAddress, WireReader message) {
-    open(fromAddress, Letter.read(message));
+    WireReader head = message.fork();
+    int level = head.readInt();
+    if (level <= self.origin().release().newest()) {
+      open(fromAddress, Letter.read(message));
+    } else if (sitting == null || head.readLong() == sitting.view.roster.cluster()) {
+      giveUpAt(level);
+    } else {
+      ignore(fromAddress, "it belongs to another cluster");
+    }
   }
 
   /** A message to or from it may be lost. If it is up, there will be a new roster. */
@@ -291,7 +302,7 @@ public final class Membership {
 
   /** Whether it has lately heard from, or reliably of, a majority. */
   public boolean isInTouch() {
-    return contact != null && !isRemoved && rival.known().isEmpty() && contact.isInTouch();
+    return contact != null && !hasLeft && rival.known().isEmpty() && contact.isInTouch();
   }
 
   /** Whether a roster has named this process, and the newest does not. */
@@ -331,6 +342,11 @@ public final class Membership {
     }
   }
 
+  /** Asks for {@link #REMOVAL_MILLIS}, or until a roster shows it, that the floor be raised. */
+  public void raise(int level) {
+    petitioner.raise(level, requestEndMillis());
+  }
+
   /**
    * Asks that this node's shards get other owners, and runs {@code done} once they have, or cannot.
    * This process will not ask to be named again.
@@ -351,7 +367,7 @@ public final class Membership {
 
   private void tick() {
     endHandoverIfOver();
-    if (isRemoved) {
+    if (hasLeft) {
       return;
     }
     self.loop().schedule(TICK_MILLIS, this::tick);
@@ -475,7 +491,7 @@ public final class Membership {
     if (sitting == null || news.roster().descent().since() > newestNumber()) {
       rival.forget();
       learn(news);
-    } else if (rival.known().isEmpty() && !isRemoved) {
+    } else if (rival.known().isEmpty() && !hasLeft) {
       View view = sitting.view;
       switch (Descent.kinship(view.roster, news.roster())) {
         case ONE_LINE -> learn(news);
@@ -505,7 +521,7 @@ public final class Membership {
   }
 
   private void learn(Message.Newest news) {
-    if (news.roster().number() > newestNumber() && !isRemoved) {
+    if (news.roster().number() > newestNumber() && !hasLeft) {
       adopt(news.roster(), news.isInterim(), AcceptorState.NONE);
     }
   }
@@ -514,6 +530,10 @@ public final class Membership {
    * A failover does not wait for the sync: until then the disk keeps the vote, as a majority's do.
    */
   private void adopt(Roster roster, boolean isInterim, AcceptorState acceptorState) {
+    if (!self.origin().release().contains(roster.levels().floor())) {
+      giveUpAt(roster.levels().floor());
+      return;
+    }
     timeoutScale.fitTo(roster.members().size());
     View view = new View(self, roster, isInterim, watch::hasFailed);
     // If the address has left and joined again since, this folder is an old copy of that member's.
@@ -522,7 +542,7 @@ public final class Membership {
             .flatMap(RosterFile.Contents::member)
             .map(stored -> view.memberAt(self.address()).map(Member::id).orElse(stored));
     boolean isDropped = before.isPresent() && view.member(before.get()).isEmpty();
-    isRemoved = isDropped && !isInterim;
+    hasLeft = isDropped && !isInterim;
     // It may have been voted out before it heard of the roster that named it.
     Optional<Member> named =
         view.memberAt(self.address()).filter(own -> own.lastProcess() == self.process());
@@ -566,7 +586,7 @@ public final class Membership {
     } else {
       sitting.advanceSoon();
     }
-    if (grows && !isInterim && !isRemoved) {
+    if (grows && !isInterim && !hasLeft) {
       // Whoever is told of a new member counts on it for a majority, after a power cut too.
       file.save(
           acceptorState,
@@ -578,10 +598,21 @@ public final class Membership {
     } else if (!isInterim) {
       out.adopted(roster);
     }
-    if (isRemoved) {
+    if (hasLeft) {
       out.log(
           "this node has been removed from the cluster. To join again it needs an empty folder");
       out.removed();
+    }
+  }
+
+  /** Its disk stays as it is, so a process of the right release goes on from there. */
+  private void giveUpAt(int level) {
+    if (!hasLeft) {
+      hasLeft = true;
+      if (sitting != null) {
+        sitting.end();
+      }
+      out.leftBehind(level);
     }
   }
 
@@ -597,7 +628,7 @@ public final class Membership {
     post(
         address,
         sitting == null
-            ? new Letter(0, 0, 0, message)
+            ? new Letter(self.origin().release().oldest(), 0, 0, 0, message)
             : Letter.under(sitting.view.roster, message));
   }
 

@@ -158,6 +158,10 @@ public final class MembershipThread {
     loop.execute(() -> membership.drain(node));
   }
 
+  public void raise(int level) {
+    loop.execute(() -> membership.raise(level));
+  }
+
   public void remove(NodeId node, boolean force) {
     loop.execute(() -> membership.remove(node, force));
   }
@@ -233,6 +237,11 @@ public final class MembershipThread {
     @Override
     public void removed() {
       out.removed();
+    }
+
+    @Override
+    public void leftBehind(int level) {
+      out.leftBehind(level);
     }
 
     @Override

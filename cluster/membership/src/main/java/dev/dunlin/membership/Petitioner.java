@@ -43,6 +43,8 @@ final class Petitioner {
   private Fitness fitness = Fitness.WELL;
   private boolean stopping;
   private boolean slow;
+  private int raiseTo;
+  private long raiseUntilMillis = Self.LONG_AGO;
   private long sequence;
   private @Nullable ChangeRequest sent;
   private long sentMillis;
@@ -88,6 +90,11 @@ final class Petitioner {
 
   void remove(Member member, boolean force, long untilMillis) {
     remove.put(member.id(), new Removal(member.process(), force, untilMillis));
+  }
+
+  void raise(int level, long untilMillis) {
+    raiseTo = level;
+    raiseUntilMillis = untilMillis;
   }
 
   void noted() {
@@ -159,7 +166,9 @@ final class Petitioner {
         self.process(),
         0,
         wantsSeat
-            ? Optional.of(new ChangeRequest.Seat(self.origin().machine(), self.origin().zone()))
+            ? Optional.of(
+                new ChangeRequest.Seat(
+                    self.origin().machine(), self.origin().zone(), self.origin().release()))
             : Optional.empty(),
         fitness,
         stopping && view.seat.filter(seat -> !seat.stopping()).isPresent(),
@@ -175,6 +184,7 @@ final class Petitioner {
         List.copyOf(drain.keySet()),
         remove.entrySet().stream()
             .map(asked -> new ChangeRequest.Removal(asked.getKey(), asked.getValue().force()))
-            .toList());
+            .toList(),
+        self.now() < raiseUntilMillis && raiseTo > view.roster.levels().floor() ? raiseTo : 0);
   }
 }

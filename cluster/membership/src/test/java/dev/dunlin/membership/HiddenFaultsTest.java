@@ -3,6 +3,7 @@ package dev.dunlin.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.overlay.Levels;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +66,7 @@ class HiddenFaultsTest {
 
   private static int sizeOf(Message message) {
     WireWriter out = new WireWriter();
-    new Letter(0, 0, 0, message).write(out);
+    new Letter(Levels.FIRST.floor(), 0, 0, 0, message).write(out);
     return out.size();
   }
 }

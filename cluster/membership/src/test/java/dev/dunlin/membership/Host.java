@@ -26,6 +26,7 @@ final class Host {
   long pausedUntilMillis;
   int syncMillisMax = 3;
   boolean isRemoved;
+  boolean isLeftBehind;
   Origin origin;
 
   private final World world;
@@ -171,6 +172,11 @@ final class Host {
     @Override
     public void removed() {
       isRemoved = true;
+    }
+
+    @Override
+    public void leftBehind(int level) {
+      isLeftBehind = true;
     }
 
     @Override

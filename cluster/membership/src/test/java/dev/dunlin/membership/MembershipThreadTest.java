@@ -70,6 +70,9 @@ class MembershipThreadTest implements Loop, Membership.Outbox {
   public void adopted(Roster roster) {}
 
   @Override
+  public void leftBehind(int level) {}
+
+  @Override
   public void removed() {}
 
   @Override

@@ -266,7 +266,8 @@ class OldFoldersTest {
               "",
               Optional.empty(),
               List.of("n:0", "n:1", "n:2"),
-              knowing.contains(host));
+              knowing.contains(host),
+              host.origin.release());
     }
     hosts.forEach(Host::start);
   }

@@ -434,7 +434,9 @@ class RestartTest {
     Host host = world.any();
     Roster foreign = World.running(1, 4).newest();
     WireWriter out = new WireWriter();
-    new Letter(foreign.cluster(), 99, 0, new Message.Newest(foreign, false)).write(out);
+    new Letter(
+            foreign.levels().floor(), foreign.cluster(), 99, 0, new Message.Newest(foreign, false))
+        .write(out);
     host.membership().receive("n:1", new WireReader(out.toBytes()));
     assertThat(host.log.getLast()).contains("another cluster");
     world.assertStill(11_000);

@@ -314,7 +314,8 @@ final class Draft {
         before.routing(),
         before.descent(),
         resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList(),
-        before.large());
+        before.large(),
+        before.levels());
   }
 
   private List<Member> mates(Group group, @Nullable NodeId leaving) {

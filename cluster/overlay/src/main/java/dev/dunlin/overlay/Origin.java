@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param founding the first roster, if this node is one of the founders
  * @param seeds addresses to ask about the cluster
  * @param isCopy whether its disk is known to be a copy, which may be old
+ * @param release the levels at which this process can run
  */
 public record Origin(
     String address,
@@ -17,9 +18,10 @@ public record Origin(
     String zone,
     Optional<Roster> founding,
     List<String> seeds,
-    boolean isCopy) {
+    boolean isCopy,
+    LevelRange release) {
   public Origin(
       String address, String machine, String zone, Optional<Roster> founding, List<String> seeds) {
-    this(address, machine, zone, founding, seeds, false);
+    this(address, machine, zone, founding, seeds, false, LevelRange.FIRST);
   }
 }

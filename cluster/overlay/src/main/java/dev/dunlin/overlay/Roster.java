@@ -37,7 +37,8 @@ public record Roster(
     long routing,
     Descent descent,
     List<NodeId> resting,
-    LargeLayout large) {
+    LargeLayout large,
+    Levels levels) {
   /** A roster whose members take their places in order, and have as many shards as they should. */
   public Roster(
       long cluster,
@@ -61,7 +62,8 @@ public record Roster(
         0,
         Descent.NONE,
         List.of(),
-        LargeLayout.grownFrom(shards.size() / Math.max(1, members.size())));
+        LargeLayout.grownFrom(shards.size() / Math.max(1, members.size())),
+        Levels.FIRST);
   }
 
   /** For a first roster. */
@@ -80,7 +82,8 @@ public record Roster(
         routing,
         descent,
         resting,
-        layout);
+        layout,
+        levels);
   }
 
   Roster with(List<Shard> termed, long routingTerm) {
@@ -98,7 +101,8 @@ public record Roster(
         routingTerm,
         descent,
         resting,
-        large);
+        large,
+        levels);
   }
 
   public Roster with(Descent next) {
@@ -116,7 +120,27 @@ public record Roster(
         routing,
         next,
         resting,
-        large);
+        large,
+        levels);
+  }
+
+  public Roster with(Levels next) {
+    return new Roster(
+        cluster,
+        number,
+        members,
+        shards,
+        gridWidth,
+        standby,
+        nextNodeNumber,
+        places,
+        shardsPerNode,
+        histories,
+        routing,
+        descent,
+        resting,
+        large,
+        next);
   }
 
   /** The same, but that a member has lost its vote. */
@@ -135,7 +159,8 @@ public record Roster(
         routing,
         descent,
         Lists.concat(resting, List.of(node)),
-        large);
+        large,
+        levels);
   }
 
   /** Whether members that own no shard serve clients too, through their {@link Hosts}. */

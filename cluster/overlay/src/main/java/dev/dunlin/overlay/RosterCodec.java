@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 public final class RosterCodec {
   private static final int FORMAT_VERSION = 7;
 
-  /** Its shards have no witnesses. */
+  /** Its shards have no witnesses, and it has no levels. */
   private static final int FORMAT_8_VERSION = 6;
 
   /** Its members are never spent, and those that are down have no last process. */
@@ -55,7 +55,9 @@ public final class RosterCodec {
         .writeList(roster.resting(), RosterCodec::writeNode)
         .writeInt(roster.large().membersMin())
         .writeInt(roster.large().shardsPerNode())
-        .writeInt(roster.large().nodesPerShard());
+        .writeInt(roster.large().nodesPerShard())
+        .writeInt(roster.levels().floor())
+        .writeList(roster.levels().ahead(), RosterCodec::writeNode);
   }
 
   public static Roster read(WireReader in) {
@@ -91,7 +93,8 @@ public final class RosterCodec {
         version >= FORMAT_6_VERSION ? readNodes(in) : List.of(),
         version >= FORMAT_7_VERSION
             ? new LargeLayout(in.readInt(), in.readInt(), in.readInt())
-            : LargeLayout.grownFrom(shardsPerNode));
+            : LargeLayout.grownFrom(shardsPerNode),
+        version > FORMAT_8_VERSION ? new Levels(in.readInt(), readNodes(in)) : Levels.FIRST);
   }
 
   private static Descent readDescent(WireReader in) {

@@ -5,6 +5,7 @@ import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
@@ -53,6 +54,11 @@ final class SqlViews implements Catalog {
             : new FaultCarrier(lookUp, _ -> new BitSet(), view.planVersion())
                 .rewrite(view.query(), view.key(), 0);
     return register(view.withId(nextId())).withQuery(query);
+  }
+
+  @Override
+  public Level level() {
+    return Level.NEWEST;
   }
 
   @Override

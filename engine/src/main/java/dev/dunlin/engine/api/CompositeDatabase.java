@@ -271,6 +271,11 @@ public abstract class CompositeDatabase implements Database {
   }
 
   @Override
+  public void raiseLevel(int level) {
+    adminPart().raiseLevel(level);
+  }
+
+  @Override
   public void drain(NodeId node) {
     adminPart().drain(node);
   }

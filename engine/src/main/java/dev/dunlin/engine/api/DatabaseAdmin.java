@@ -115,4 +115,7 @@ public interface DatabaseAdmin {
    * @param force even if it may have the only copy of saved inputs
    */
   void remove(NodeId node, boolean force);
+
+  /** Asks that the cluster go to the next level. The request lapses after a few seconds. */
+  void raiseLevel(int level);
 }

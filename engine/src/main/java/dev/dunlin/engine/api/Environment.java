@@ -115,6 +115,12 @@ public record Environment(
     /** If it owns none, its workers should give way to other nodes'. Called on the event loop. */
     default void ownsShards(boolean ownsAny) {}
 
+    /** The node may store data of this level once this returns. Called on the event loop. */
+    default void reached(int level) {}
+
+    /** The node must stop, since its release cannot run at this level. Called on the event loop. */
+    default void leftBehind(int level) {}
+
     /** What an owned shard or a shadow has stored between two cuts. Called on the event loop. */
     default void cut(ShardId shard, LsmTree.Checkpoint delta) {}
 

@@ -41,7 +41,7 @@ final class OldViews {
             : List.of();
     if (scope.stream()
         .allMatch(view ->
-            view.planVersion() == Relation.View.PLAN_VERSION
+            view.planVersion() == epochCatalog.catalog().level().planVersion()
                 && !UnmaskedRead.lacksMask(view, epochCatalog.catalog()))) {
       log.accept(order);
     } else if (!isBinding) {

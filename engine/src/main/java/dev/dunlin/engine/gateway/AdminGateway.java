@@ -189,6 +189,11 @@ final class AdminGateway implements DatabaseAdmin {
   }
 
   @Override
+  public void raiseLevel(int level) {
+    membership.raise(level);
+  }
+
+  @Override
   public void drain(NodeId node) {
     membership.drain(node);
   }

@@ -15,6 +15,7 @@ import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import java.util.List;
@@ -33,6 +34,11 @@ class WriteBatcherTest {
   private final Catalog catalog = new OneTable(LoneGateway.TABLE);
 
   private record OneTable(Relation table) implements Catalog {
+    @Override
+    public Level level() {
+      return Level.NEWEST;
+    }
+
     @Override
     public Optional<Relation> find(String name) {
       return Optional.of(table);

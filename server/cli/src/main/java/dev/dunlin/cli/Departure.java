@@ -24,7 +24,11 @@ import picocli.CommandLine.Parameters;
 /** What {@code drain} and {@code remove-node} share: naming a member, and watching it leave. */
 final class Departure {
   static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration POLL = Duration.ofMillis(200);
+  static final Duration POLL = Duration.ofMillis(200);
+
+  /** Errors after which a request is sent again. */
+  static final Set<String> PASSING_STATES =
+      Set.of(SqlState.UNAVAILABLE, SqlState.CONNECTION_FAILURE);
 
   /** How long a request may go unheeded before the command gives up. */
   private static final Duration HEED_WAIT = Duration.ofSeconds(30);
@@ -130,7 +134,7 @@ final class Departure {
     try {
       plea.send(address, node);
     } catch (SqlException e) {
-      if (!Set.of(SqlState.UNAVAILABLE, SqlState.CONNECTION_FAILURE).contains(e.state())) {
+      if (!PASSING_STATES.contains(e.state())) {
         throw e;
       }
     }

@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
       WarmCommand.class,
       DrainCommand.class,
       RemoveNodeCommand.class,
+      RaiseLevelCommand.class,
       SalvageCommand.class,
       AcceptCopyCommand.class,
       BackupCommand.class,

@@ -24,6 +24,7 @@ import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Merge;
@@ -197,6 +198,11 @@ final class LoopedShards {
     Relation bind(String sql) {
       Statement statement = Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(this));
       return ((Definition.Create) ((Statement.Define) statement).definition()).relation();
+    }
+
+    @Override
+    public Level level() {
+      return Level.NEWEST;
     }
 
     @Override

@@ -27,7 +27,12 @@ sealed interface Answer {
    * @param isOrdered whether its folder has a {@link FoundingOrder}
    */
   record Founder(
-      List<String> founders, Layout layout, String machine, String zone, boolean isOrdered)
+      List<String> founders,
+      Layout layout,
+      String machine,
+      String zone,
+      boolean isOrdered,
+      int newestLevel)
       implements Answer {}
 
   /** The node has a cluster, and this is the newest roster that it knows. */
@@ -49,7 +54,8 @@ sealed interface Answer {
               .writeBoolean(founder.layout().standby())
               .writeString(founder.machine())
               .writeString(founder.zone())
-              .writeBoolean(founder.isOrdered());
+              .writeBoolean(founder.isOrdered())
+              .writeInt(founder.newestLevel());
       case Founded founded -> RosterCodec.write(founded.roster(), out.writeString("founded"));
     }
     return ByteBuffer.allocate(Integer.BYTES + out.size())
@@ -70,7 +76,8 @@ sealed interface Answer {
               new Layout(in.readInt(), in.readInt(), in.readInt(), in.readBoolean()),
               in.readString(),
               in.readString(),
-              in.readBoolean());
+              in.readBoolean(),
+              in.readInt());
       case "founded" -> new Founded(RosterCodec.read(in));
       default -> throw new MalformedException("the answer is not a Dunlin node's");
     };

@@ -29,9 +29,6 @@ import java.util.zip.CRC32C;
 public final class DataFolder implements Closeable {
   private static final System.Logger LOG = System.getLogger(DataFolder.class.getName());
 
-  /** Covers the layout of the folder and of the identity file. The logs carry their own. */
-  private static final int FORMAT_VERSION = 9;
-
   /** Its identity is the same, and its other files are converted as they are used. */
   private static final int OLDEST_FORMAT_VERSION = 4;
 
@@ -55,6 +52,9 @@ public final class DataFolder implements Closeable {
 
   private final Path path;
   private final FileChannel lock;
+
+  /** The highest level whose data it may hold. An earlier release refuses the folder. */
+  private int format = Release.LEVELS.oldest();
 
   private DataFolder(Path path, FileChannel lock) {
     this.path = path;
@@ -153,8 +153,17 @@ public final class DataFolder implements Closeable {
     }
     // This raises the format before any other file changes, so no older release opens a mixed
     // folder.
+    format = Math.max(format, stored.version());
     writeIdentity(stored.identity());
     return Optional.of(stored.identity());
+  }
+
+  /** Comes before anything of that level is stored. */
+  void raiseFormat(int level) throws IOException {
+    if (level > format) {
+      format = level;
+      writeIdentity(read(path.resolve(IDENTITY)).identity());
+    }
   }
 
   /** It leaves a file alone that is right already, since the disk may be full. */
@@ -162,8 +171,8 @@ public final class DataFolder implements Closeable {
     WireWriter fields = new WireWriter();
     identity.write(fields);
     byte[] body = fields.toBytes();
-    WireWriter out = new WireWriter().writeString(MAGIC).writeInt(FORMAT_VERSION);
-    byte[] content = out.writeBytes(body).writeLong(checksum(FORMAT_VERSION, body)).toBytes();
+    WireWriter out = new WireWriter().writeString(MAGIC).writeInt(format);
+    byte[] content = out.writeBytes(body).writeLong(checksum(format, body)).toBytes();
     for (String name : List.of(IDENTITY, IDENTITY_COPY)) {
       if (!holds(path.resolve(name), content)) {
         DurableFiles.replace(path.resolve(name), content);
@@ -194,10 +203,10 @@ public final class DataFolder implements Closeable {
     byte[] body = in.readBytes();
     // First, so that a damaged version is not taken for another release's.
     require(in.readLong() == checksum(version, body), "its checksum is wrong");
-    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > Release.LEVELS.newest()) {
       throw new NodeException(
           "%s has format %d, but this version of Dunlin reads formats %d to %d: run the version that wrote it"
-              .formatted(path, version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+              .formatted(path, version, OLDEST_FORMAT_VERSION, Release.LEVELS.newest()));
     }
     return new Stored(version, Identity.read(new WireReader(body)));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.Levels;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import io.netty.channel.EventLoop;
@@ -68,7 +69,8 @@ final class Entrance {
         options.layout(),
         machine(),
         options.zone().orElse(""),
-        FoundingOrder.isGiven(options.directory()));
+        FoundingOrder.isGiven(options.directory()),
+        Release.LEVELS.newest());
   }
 
   private String machine() {
@@ -276,11 +278,15 @@ final class Entrance {
             layout.nodesPerShard(),
             layout.gridWidth(),
             layout.standby());
-    return roster.foundedAs(random.nextLong() | 1, roster.large());
+    int floor = heard.values().stream().mapToInt(Answer.Founder::newestLevel).min().orElseThrow();
+    return roster.foundedAs(random.nextLong() | 1, roster.large()).with(Levels.at(floor));
   }
 
   /** A member that has lost its folder keeps its machine and zone, unless it is given others. */
   private Identity identityIn(Roster roster) {
+    if (!Release.LEVELS.contains(roster.levels().floor())) {
+      throw Release.cannotRunAt(roster.levels().floor());
+    }
     String address = options.advertise().toString();
     Optional<Member> member = roster.memberAt(address);
     return new Identity(

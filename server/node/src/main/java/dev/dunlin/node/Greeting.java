@@ -4,12 +4,14 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.TrafficClass;
+import dev.dunlin.overlay.LevelRange;
+import dev.dunlin.overlay.Levels;
 import java.nio.ByteBuffer;
 import java.time.zone.ZoneRulesProvider;
 
 /**
  * The start-up packet of a connection between nodes. As in PostgreSQL's, its first 8 bytes are its
- * length and a code. The versions of the wire format and the time zone data and the caller's
+ * length and a code. The levels of the caller's release, the version of its time zone data and its
  * address follow, and an {@link Answer} comes back.
  */
 public sealed interface Greeting {
@@ -18,9 +20,6 @@ public sealed interface Greeting {
 
   /** "DUNT", in a packet of 8 bytes. Mutual TLS follows at once, and the greeting inside it. */
   int TLS_CODE = 0x44554E54;
-
-  /** Covers all that nodes send each other. */
-  int WIRE_VERSION = 9;
 
   /**
    * The release of the Java runtime's time zone rules. Nodes that differ in it would compute one
@@ -52,8 +51,9 @@ public sealed interface Greeting {
   }
 
   default byte[] packet() {
-    WireWriter out =
-        new WireWriter().writeInt(WIRE_VERSION).writeString(ZONE_RULES).writeString(from());
+    WireWriter out = new WireWriter();
+    Release.LEVELS.write(out);
+    out.writeString(ZONE_RULES).writeString(from());
     out.writeBoolean(this instanceof Link);
     if (this instanceof Link link) {
       out.writeString(link.to()).writeLong(link.cluster()).writeString(link.trafficClass().name());
@@ -66,11 +66,14 @@ public sealed interface Greeting {
   /** Reads what follows the first 8 bytes. */
   static Greeting read(byte[] body) {
     WireReader in = new WireReader(body);
-    int version = in.readInt();
-    if (version != WIRE_VERSION) {
+    // Formats 4 to 8 start with their one number.
+    int oldest = in.fork().readInt();
+    LevelRange levels =
+        oldest < Levels.FIRST.floor() ? new LevelRange(oldest, oldest) : LevelRange.read(in);
+    if (!levels.overlaps(Release.LEVELS)) {
       throw new MalformedException(
-          "the caller has wire format %d, and the node called has %d: run one version of Dunlin on both"
-              .formatted(version, WIRE_VERSION));
+          "the caller runs at %s, and the node called at %s: run the same or neighbouring releases of Dunlin on both"
+              .formatted(levels, Release.LEVELS));
     }
     String zoneRules = in.readString();
     if (!zoneRules.equals(ZONE_RULES)) {

@@ -40,7 +40,8 @@ record Identity(String address, String machine, String zone, Roster first) {
         zone,
         Optional.of(first).filter(roster -> roster.number() == 1),
         seeds,
-        isCopy);
+        isCopy,
+        Release.LEVELS);
   }
 
   void write(WireWriter out) {

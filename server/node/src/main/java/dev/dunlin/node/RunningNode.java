@@ -477,6 +477,23 @@ public final class RunningNode implements AutoCloseable {
     }
 
     @Override
+    public void reached(int level) {
+      try {
+        folder.raiseFormat(level);
+      } catch (IOException e) {
+        throw new NodeException(
+            "could not note level %d in the folder (%s): check the disk, and start the node again"
+                .formatted(level, e),
+            e);
+      }
+    }
+
+    @Override
+    public void leftBehind(int level) {
+      throw Release.cannotRunAt(level);
+    }
+
+    @Override
     public void removed() {
       commentary.end();
       try {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.TrafficClass;
+import dev.dunlin.overlay.LevelRange;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -196,10 +197,11 @@ class LinksTest {
     try (Peer _ = peer(there, Peer.PATIENT)) {
       assertThat(refusal(greeting(there, Peer.CLUSTER + 1))).contains("another cluster");
       assertThat(refusal(greeting(here, Peer.CLUSTER))).contains("known as " + there);
+      int newest = Release.LEVELS.newest();
       byte[] newer = greeting(there, Peer.CLUSTER);
-      newer[Greeting.HEAD_BYTES] =
-          new WireWriter().writeInt(Greeting.WIRE_VERSION + 1).toBytes()[0];
-      assertThat(refusal(newer)).contains("wire format " + (Greeting.WIRE_VERSION + 1));
+      byte[] levels = WireWriter.encode(new LevelRange(newest + 1, newest + 2)::write);
+      System.arraycopy(levels, 0, newer, Greeting.HEAD_BYTES, levels.length);
+      assertThat(refusal(newer)).contains("levels %d to %d".formatted(newest + 1, newest + 2));
       byte[] otherZones = greeting(there, Peer.CLUSTER);
       otherZones[new String(otherZones, ISO_8859_1).indexOf(Greeting.ZONE_RULES)] = '1';
       assertThat(refusal(otherZones))

@@ -151,7 +151,8 @@ class StartingTest {
         new LinkListener(
             all.get(1),
             Optional.empty(),
-            new Answer.Founder(own.founders(), new Layout(9, 32, false), "", "", false))) {
+            new Answer.Founder(
+                own.founders(), new Layout(9, 32, false), "", "", false, own.newestLevel()))) {
       assertRefused(options, "has --shards-per-node 9");
       assertRefused(options("n", all.getFirst(), all, ""), "give every founder the same list");
     }

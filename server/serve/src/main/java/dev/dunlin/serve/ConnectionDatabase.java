@@ -89,6 +89,12 @@ final class ConnectionDatabase extends ForwardingDatabase {
   }
 
   @Override
+  public void raiseLevel(int level) {
+    checkCurrent();
+    super.raiseLevel(level);
+  }
+
+  @Override
   public void drain(NodeId node) {
     checkCurrent();
     super.drain(node);

@@ -131,7 +131,8 @@ final class Definitions {
       Relation.View.Text text,
       Binding binding) {
     if (text.index().isPresent()) {
-      return IndexBinder.view(name, bound.shown(), text.index().get().isOrdered(), text);
+      return IndexBinder.view(
+          name, bound.shown(), text.index().get().isOrdered(), text, binding.catalog().level());
     }
     DerivedTable table = bound.withWrittenOrder();
     Rel rows = table.shown();
@@ -149,6 +150,7 @@ final class Definitions {
             UniqueKeys.of(rows, binding.catalog()),
             text.withZoneRulesOf(query).with(binding.plainViews().unmasked()),
             query)
+        .withPlanVersion(binding.catalog().level().planVersion())
         .sortedBy(table.order().keys());
   }
 

@@ -8,6 +8,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Index;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -100,11 +101,13 @@ final class IndexBinder {
             binding.plainViews().inputs(),
             binding.plainViews().expanded());
     return new Definition.Create(
-        view(name, rows, !method.equals("hash"), text), node.ifNotExists() != null);
+        view(name, rows, !method.equals("hash"), text, binding.catalog().level()),
+        node.ifNotExists() != null);
   }
 
   /** An index, from what its text has been bound to. */
-  static Relation.View view(String name, Rel bound, boolean isOrdered, Relation.View.Text text) {
+  static Relation.View view(
+      String name, Rel bound, boolean isOrdered, Relation.View.Text text, Level level) {
     List<Expr> terms = new ArrayList<>(Ops.identity(bound.types()));
     List<Expr> predicate = new ArrayList<>();
     Rel step = bound;
@@ -130,12 +133,13 @@ final class IndexBinder {
         .types()
         .forEach(type -> fields.add(new Field("column" + (fields.size() + 1), type, true)));
     return new Relation.View(
-        Relation.UNASSIGNED,
-        name,
-        List.copyOf(fields),
-        Optional.empty(),
-        text.withZoneRulesOf(query).with(index),
-        query);
+            Relation.UNASSIGNED,
+            name,
+            List.copyOf(fields),
+            Optional.empty(),
+            text.withZoneRulesOf(query).with(index),
+            query)
+        .withPlanVersion(level.planVersion());
   }
 
   /** An index has all columns anyway. */

@@ -10,6 +10,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Rebinder;
 import dev.dunlin.plan.Rel;
@@ -116,6 +117,11 @@ final class Replacement implements Catalog {
   @Override
   public Optional<Relation> find(RelationId id) {
     return before.find(id).map(this::newest);
+  }
+
+  @Override
+  public Level level() {
+    return before.level();
   }
 
   @Override
@@ -227,6 +233,7 @@ final class Replacement implements Catalog {
         last.id(),
         new Relation.View(
                 last.id(), view.name(), List.copyOf(fields), view.key(), view.text(), query)
+            .withPlanVersion(view.planVersion())
             .sortedBy(view.order()));
   }
 }

@@ -3,6 +3,7 @@ package dev.dunlin.sql;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,11 @@ final class TestCatalog implements Catalog {
 
   private static Relation defined(Statement statement) {
     return ((Definition.Create) ((Statement.Define) statement).definition()).relation();
+  }
+
+  @Override
+  public Level level() {
+    return Level.NEWEST;
   }
 
   @Override

@@ -28,9 +28,7 @@ public interface Catalog {
   }
 
   /** The rules by which definitions and writes are applied at this position. */
-  default Level level() {
-    return Level.NEWEST;
-  }
+  Level level();
 
   /** The positions that a catalog gives are epochs. This makes clients' versions of them. */
   default Numbering numbering() {

@@ -9,8 +9,9 @@ import dev.dunlin.core.WireWriter;
  * they must end as they first did. So a change to how one is judged or applied acts only from the
  * level that brought it.
  *
- * <p>Every log starts at the first level, and a logged notice raises it. No client is served before
- * the {@link #NEWEST} governs, so code that only serves clients never needs to ask.
+ * <p>Every log starts at the first level, and a logged notice raises it to the roster's. Clients
+ * are served at any level from {@link #OLDEST_SERVED} on, where nodes of the release before may
+ * still run. So all that is logged or stored goes by the catalog's level, never by {@link #NEWEST}.
  */
 public enum Level {
   /** Formats 4 and 5, which logged no level. */
@@ -22,10 +23,31 @@ public enum Level {
 
   public static final Level NEWEST = V9;
 
+  /** The lowest at which this release runs beside others. Earlier ones are only replayed. */
+  public static final Level OLDEST_SERVED = V9;
+
   private final int number;
 
   Level(int number) {
     this.number = number;
+  }
+
+  /** The level that is to govern under a roster with this floor. */
+  public static Level servingAt(int floor) {
+    return of(Math.max(floor, OLDEST_SERVED.number));
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public boolean servesClients() {
+    return isAtLeast(OLDEST_SERVED);
+  }
+
+  /** That of the views which are bound at this level. */
+  public int planVersion() {
+    return servingAt(number).number;
   }
 
   public boolean isAtLeast(Level other) {
@@ -47,7 +69,10 @@ public enum Level {
   }
 
   public static Level read(WireReader in) {
-    int number = in.readInt();
+    return of(in.readInt());
+  }
+
+  private static Level of(int number) {
     for (Level level : values()) {
       if (level.number == number) {
         return level;

@@ -140,8 +140,8 @@ public sealed interface Relation {
     /** Of the definitions that were logged with no plan version. */
     public static final int FIRST_PLAN_VERSION = 4;
 
-    /** Of the views that are defined now. */
-    public static final int PLAN_VERSION = 9;
+    /** The newest. The binder gives a view that of its {@linkplain Level#planVersion level}. */
+    public static final int PLAN_VERSION = Level.NEWEST.planVersion();
 
     /** An upgrade keeps the views from this plan version on, and builds the earlier ones again. */
     public static final int FIRST_KEPT_PLAN_VERSION = 8;

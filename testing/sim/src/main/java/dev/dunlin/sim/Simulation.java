@@ -97,6 +97,9 @@ public final class Simulation {
             random.split(),
             options.trace());
     kinds = options.kinds().orElse(drawKinds(seed, random.split()));
+    if (kinds.contains(Fault.UPGRADE)) {
+      stage.cluster.foundWithOldRelease();
+    }
     limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);
     if (seed % 2 != 0) {
       stage.cluster.limitCaches(CACHE_BYTES.get(Math.floorMod(seed / 2, CACHE_BYTES.size())));
@@ -149,6 +152,9 @@ public final class Simulation {
           break;
         }
       }
+    }
+    if (kinds.contains(Fault.UPGRADE)) {
+      stage.finishUpgrade();
     }
     workUndisturbed();
     stage.finish();

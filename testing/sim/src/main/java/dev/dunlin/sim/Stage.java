@@ -5,6 +5,7 @@ import static dev.dunlin.core.Invariants.check;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Checker;
 import dev.dunlin.sim.check.Invariant;
@@ -15,6 +16,7 @@ import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sim.world.Releases;
 import dev.dunlin.sim.world.Rosters;
 import dev.dunlin.sim.world.Scheduler;
 import java.util.HashMap;
@@ -119,6 +121,26 @@ final class Stage {
     inject(Fault.GROW);
     awaitHealth();
     tally(Fault.ROLL_BACK_GROWN, faults.rollBackSome(copies));
+  }
+
+  /** Gives the new release to the nodes that lack it, and has its level govern. */
+  void finishUpgrade() {
+    awaitHealth();
+    for (Machine machine : cluster.machines()) {
+      if (machine.release().equals(Releases.OLD)) {
+        faults.restartWith(Releases.NEW, machine);
+      }
+    }
+    awaitHealth();
+    await(
+        () -> {
+          faults.askForNewLevel();
+          return cluster.rosters().newest().levels().floor() == Level.NEWEST.number()
+              && cluster.processes().stream()
+                  .filter(process -> process.database().status().ready())
+                  .allMatch(process -> process.database().catalog().level() == Level.NEWEST);
+        },
+        () -> "the level does not rise under " + newest());
   }
 
   private Map<Machine, Machine.Backup> copyDisks() {

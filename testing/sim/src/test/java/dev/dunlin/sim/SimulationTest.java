@@ -50,14 +50,25 @@ class SimulationTest {
   void theKindsThatOnlyLaterSeedsDrawKeepThePromises() {
     List<Fault> kinds = new ArrayList<>(Fault.of(Fault.FIRST_SEED_OF_ALL_KINDS));
     kinds.removeAll(Fault.of(0));
-    // It needs guests, and has a test of its own.
-    kinds.remove(Fault.LOSE_QUORUM);
+    // They have tests of their own.
+    kinds.removeAll(List.of(Fault.LOSE_QUORUM, Fault.UPGRADE));
     Simulation.Options options =
         new Simulation.Options(Optional.of(kinds), Optional.empty(), Optional.empty());
     Seeds seeds = Seeds.run(0, 16, options, System.out);
 
     assertThat(seeds.failures()).isEmpty();
     kinds.forEach(kind -> assertThat(seeds.tallies()).containsKey("faults of kind " + kind));
+  }
+
+  @Test
+  void upgradesWithNoStopKeepThePromises() {
+    List<Fault> kinds =
+        List.of(Fault.UPGRADE, Fault.CRASH_SEVERAL, Fault.PARTITION, Fault.ROLL_BACK);
+    Simulation.Options options =
+        new Simulation.Options(Optional.of(kinds), Optional.empty(), Optional.empty());
+    Seeds seeds = Seeds.run(0, 16, options, System.out);
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsEntry("raises of the level", 16L);
   }
 
   @Test

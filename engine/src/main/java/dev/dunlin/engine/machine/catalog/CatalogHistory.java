@@ -206,7 +206,7 @@ public final class CatalogHistory {
     List<Command.ControlRecord> changes = new ArrayList<>();
     List<Bytes> lasting = new ArrayList<>();
     for (Bytes encoded : decisions.toApply()) {
-      switch (Command.decode(encoded.array())) {
+      switch (Command.decodeLogged(encoded.array())) {
         case Command.Cut _ -> cuts.add(current);
 
         case Command.ControlRecord controlRecord -> {
@@ -350,7 +350,7 @@ public final class CatalogHistory {
               notices.forEach(notice ->
                   standing.add(
                       new CatalogStateMachine.Dated(
-                          version, (Command.ControlRecord) Command.decode(notice.array())))));
+                          version, (Command.ControlRecord) Command.decodeLogged(notice.array())))));
       catalogStateMachine.restore(standing, cut);
       noteRules();
       close(CatalogDelta.read(sum, CatalogDelta.Part.LATEST).getOrDefault(cut, List.of()));
@@ -412,7 +412,7 @@ public final class CatalogHistory {
   }
 
   private static boolean isLasting(Bytes encoded) {
-    return Command.decode(encoded.array()) instanceof Command.ControlRecord controlRecord
+    return Command.decodeLogged(encoded.array()) instanceof Command.ControlRecord controlRecord
         && CatalogStateMachine.isLasting(controlRecord);
   }
 

@@ -89,6 +89,6 @@ public final class Decisions {
     return notices.stream()
         .map(Bytes::array)
         .filter(Command::isDecide)
-        .map(notice -> (Command.Decide) Command.decode(notice));
+        .map(notice -> (Command.Decide) Command.decodeLogged(notice));
   }
 }

@@ -564,4 +564,18 @@ public sealed interface Command {
   static Command decode(byte[] encoded) {
     return CommandCodec.read(new WireReader(encoded));
   }
+
+  /**
+   * Reads a command that a log has taken. One that cannot be read stops the node, and must not pass
+   * for a damaged message: another release may have acknowledged it.
+   */
+  static Command decodeLogged(byte[] encoded) {
+    try {
+      return decode(encoded);
+    } catch (MalformedException unknown) {
+      throw new IllegalStateException(
+          "the log has a command that this release cannot read: run the release that wrote it",
+          unknown);
+    }
+  }
 }

@@ -5,6 +5,7 @@ import dev.dunlin.core.Lists;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Projection;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RowIds;
@@ -27,8 +28,8 @@ public final class DryRun {
 
   /** {@code before} is what the mutation's keys hold, in the form of {@link Result#puts}. */
   public static Result of(
-      Relation.Table declared, Batch before, Mutation mutation, long clockMicros) {
-    Judge empty = Judge.ofEmpty(RowIds.stored(declared));
+      Relation.Table declared, Batch before, Mutation mutation, long clockMicros, Level level) {
+    Judge empty = Judge.ofEmpty(RowIds.stored(declared), level);
     Judge judge =
         empty.after(
             empty.effectsOf(new Mutation.Put(before), TableOptions.Retention.BEFORE_ALL_MICROS));

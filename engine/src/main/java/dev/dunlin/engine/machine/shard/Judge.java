@@ -20,12 +20,12 @@ import java.util.stream.IntStream;
  */
 record Judge(Relation.Table table, KnownRows rows, KnownRows tombstones, Level level) {
   /** For keys that hold nothing. */
-  static Judge ofEmpty(Relation.Table table) {
+  static Judge ofEmpty(Relation.Table table, Level level) {
     return new Judge(
         table,
         new KnownRows(table.primaryKey(), Batch.empty(table.types())),
         Tombstones.none(table),
-        Level.NEWEST);
+        level);
   }
 
   /** What a mutation would do. Throws if it must be rejected. */

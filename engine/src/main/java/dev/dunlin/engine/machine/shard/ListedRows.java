@@ -146,6 +146,6 @@ final class ListedRows extends StagedRows {
     Arrays.fill(kinds, kind.code);
     Batch marked =
         Batch.inserts(Lists.concat(rows.columns(), List.of(new LongColumn(kinds))), rows.size());
-    staged.apply(epoch, Judge.ofEmpty(stagingTable.table()), new Effects(marked, Optional.empty()));
+    staged.apply(epoch, staged.judgeOfEmpty(), new Effects(marked, Optional.empty()));
   }
 }

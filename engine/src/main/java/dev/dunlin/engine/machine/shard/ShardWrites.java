@@ -57,8 +57,7 @@ public final class ShardWrites {
    */
   public void apply(byte[] command, long epoch, EpochCatalog epochCatalog, boolean replayed) {
     turns.submit(() -> {
-      // One that cannot be read stops the node. Another release may have acknowledged it.
-      Command.OfPiece write = (Command.OfPiece) Command.decode(command);
+      Command.OfPiece write = (Command.OfPiece) Command.decodeLogged(command);
       tables.enter(epoch, epochCatalog);
       // A half cannot speak for the whole. Its gateway will ask each half again.
       boolean isAwaited = !replayed && write.shard().equals(shard.id());
@@ -81,7 +80,10 @@ public final class ShardWrites {
     turns.submit(() -> {
       tables.enter(epoch, epochCatalog);
       tableWrites.take(
-          (Command.RoutedWrites) Command.decode(command), epoch, epochCatalog.catalog(), _ -> {});
+          (Command.RoutedWrites) Command.decodeLogged(command),
+          epoch,
+          epochCatalog.catalog(),
+          _ -> {});
     });
   }
 
@@ -115,7 +117,7 @@ public final class ShardWrites {
     turns.submit(() -> {
       long epoch = openEpoch.getAsLong();
       tables.enter(epoch, epochCatalog);
-      tableWrites.tick((Command.Tick) Command.decode(command), epoch, epochCatalog.catalog());
+      tableWrites.tick((Command.Tick) Command.decodeLogged(command), epoch, epochCatalog.catalog());
     });
   }
 

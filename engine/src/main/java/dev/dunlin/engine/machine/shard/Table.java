@@ -140,6 +140,10 @@ final class Table {
     return rows.of(KnownRows.distinctKeys(mutated, definition.primaryKey()), bytesMax);
   }
 
+  Judge judgeOfEmpty() {
+    return Judge.ofEmpty(definition, level);
+  }
+
   Judge judgeFor(TableRows.Read read) {
     return new Judge(
         definition,

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.replica.epoch;
 
+import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Batch;
@@ -145,6 +146,7 @@ record Barrier(
                 .map(row -> (Bytes) requireNonNull(rows.column(2).cell(row)))
                 .toList();
       } else {
+        check(section.lane() == STATE, "a barrier has a section of an unknown kind");
         for (int row = 0; row < rows.size(); row++) {
           storedCut = Math.min(storedCut, first[row]);
           shardsByShortages.merge(second[row], rows.weights()[row], Long::sum);

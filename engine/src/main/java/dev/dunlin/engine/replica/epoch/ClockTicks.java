@@ -159,7 +159,7 @@ final class ClockTicks {
       return clock.isRead() && clock.micros() == 0;
     }
     return notice[0] == Command.DEFINE
-        && ((Command.Define) Command.decode(notice))
+        && ((Command.Define) Command.decodeLogged(notice))
             .definition().viewsToBuild().stream().anyMatch(VersionClock::isReadBy);
   }
 }

@@ -21,7 +21,7 @@ public final class Forwarder {
   public Optional<List<Section>> take(Entry entry, Shard shard, Ring ring) {
     if (entry instanceof Entry.Input input) {
       if (Command.isForward(input.payload())
-          && Command.decode(input.payload()) instanceof Command.Forward record
+          && Command.decodeLogged(input.payload()) instanceof Command.Forward record
           && shard.holds(record.point())) {
         records.add(record);
       }

@@ -104,13 +104,16 @@ public final class LocalShard {
     } else if (Command.isRoutedWrites(command)) {
       worker.writes().applyRouted(command, closed + 1, epochCatalog);
     } else if (Command.isDecline(command)) {
-      worker.writes().decline((Command.Decline) Command.decode(command), closed + 1);
+      worker.writes().decline((Command.Decline) Command.decodeLogged(command), closed + 1);
     } else if (Command.isTick(command)) {
       worker.writes().tick(command, epochCatalog);
     } else if (Command.isForget(command)) {
-      Command.Forget forget = (Command.Forget) Command.decode(command);
+      Command.Forget forget = (Command.Forget) Command.decodeLogged(command);
 
       worker.writes().forgetOutcomes(forget, epochCatalog);
+    } else {
+      // A notice acts by way of the barrier. But an unknown kind of write would look like one here.
+      var _ = Command.decodeLogged(command);
     }
   }
 

@@ -2,14 +2,17 @@ package dev.dunlin.engine.machine.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
@@ -88,6 +91,15 @@ class CatalogHistoryTest {
     CatalogHistory follower = newLedger();
     follower.catchUp(saved, cut);
     assertThat(follower.epochCatalog().catalog().level()).isEqualTo(Level.V6);
+  }
+
+  @Test
+  void aNoticeOfAnUnknownLevelStopsTheNodeAndDoesNotPassForADamagedMessage() {
+    byte[] upgrade = new Command.Upgrade(Level.NEWEST).encode();
+    upgrade[1] = new WireWriter().writeInt(Level.NEWEST.number() + 1).toBytes()[0];
+    assertThatThrownBy(() -> catalogHistory.close(List.of(new Bytes(upgrade))))
+        .isNotInstanceOf(MalformedException.class)
+        .hasMessageContaining("cannot read");
   }
 
   @Test

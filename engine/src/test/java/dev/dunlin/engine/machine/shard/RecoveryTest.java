@@ -56,7 +56,7 @@ class RecoveryTest {
             () -> {
               while (shard.runTask()) {}
             })
-        .isInstanceOf(MalformedException.class);
+        .hasCauseInstanceOf(MalformedException.class);
   }
 
   /** Large epochs take the paths that fold early, cut chunks, and load and resend in slices. */

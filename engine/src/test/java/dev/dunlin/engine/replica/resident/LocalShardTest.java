@@ -1,6 +1,7 @@
 package dev.dunlin.engine.replica.resident;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.shard.CacheBudget;
@@ -16,8 +17,27 @@ import org.junit.jupiter.api.Test;
 
 class LocalShardTest {
   @Test
-  @SuppressWarnings("NullAway") // The worker never runs, and takes no step.
+  @SuppressWarnings("NullAway") // It fails before it needs the catalog.
+  void anUnknownKindOfInputIsNotSkipped() {
+    assertThatThrownBy(() -> newShard().take(new byte[] {Byte.MIN_VALUE}, null, false))
+        .hasMessageContaining("cannot read");
+  }
+
+  @Test
   void aShadowKeepsTheDeltasThatItWouldHaveToSave() {
+    LocalShard shadow = newShard();
+
+    shadow.isMigrating = true;
+    shadow.cut(new LsmTree.Checkpoint(0, 5, List.of()));
+    shadow.cut(new LsmTree.Checkpoint(5, 9, List.of()));
+    shadow.safe(5);
+    assertThat(shadow.savedThrough()).isEqualTo(5);
+    shadow.safe(9);
+    assertThat(shadow.savedThrough()).isEqualTo(9);
+  }
+
+  @SuppressWarnings("NullAway") // The worker never runs, and takes no step.
+  private static LocalShard newShard() {
     Shard shard =
         new Shard(
             new ShardId(1),
@@ -37,13 +57,18 @@ class LocalShardTest {
             SegmentSettings.TINY,
             idle,
             null);
-    LocalShard shadow = new LocalShard(shard, idle, worker, null);
-    shadow.isMigrating = true;
-    shadow.cut(new LsmTree.Checkpoint(0, 5, List.of()));
-    shadow.cut(new LsmTree.Checkpoint(5, 9, List.of()));
-    shadow.safe(5);
-    assertThat(shadow.savedThrough()).isEqualTo(5);
-    shadow.safe(9);
-    assertThat(shadow.savedThrough()).isEqualTo(9);
+    return new LocalShard(
+        shard,
+        idle,
+        worker,
+        new LocalShards.Tap() {
+          @Override
+          public void took(LocalShard localShard, Step step) {}
+
+          @Override
+          public boolean awaitsCutAfter(long safeCut) {
+            return false;
+          }
+        });
   }
 }

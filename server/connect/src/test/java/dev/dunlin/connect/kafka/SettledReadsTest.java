@@ -12,6 +12,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
@@ -35,6 +36,11 @@ class SettledReadsTest {
   private static final Query ALL = new Query(TABLE.scan(), TABLE.fields(), List.of(), 0, 10);
 
   private record Tables(List<Relation> relations) implements Catalog {
+    @Override
+    public Level level() {
+      return Level.NEWEST;
+    }
+
     @Override
     public Optional<Relation> find(String name) {
       return relations.stream().filter(one -> one.name().equals(name)).findAny();

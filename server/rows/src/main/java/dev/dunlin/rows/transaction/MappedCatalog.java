@@ -2,6 +2,7 @@ package dev.dunlin.rows.transaction;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
@@ -31,6 +32,11 @@ public class MappedCatalog implements Catalog {
   @Override
   public Optional<Relation> find(RelationId id) {
     return whole.find(id).flatMap(shown);
+  }
+
+  @Override
+  public Level level() {
+    return whole.level();
   }
 
   @Override

@@ -200,7 +200,12 @@ public final class Workspace implements AutoCloseable {
   /** Returns the rows that it wrote or removed, as users see them. */
   private Batch apply(Draft draft, Mutation step, Batch before) {
     DryRun.Result result =
-        DryRun.of(draft.table(), Entries.toChange(before).puts(), step, database.clockMicros());
+        DryRun.of(
+            draft.table(),
+            Entries.toChange(before).puts(),
+            step,
+            database.clockMicros(),
+            database.catalog().level());
     Batch changes = draft.put(entriesAfter(before, result.puts(), draft.stored()));
     if (keepsUndo) {
       undoLog.add(draft, changes);

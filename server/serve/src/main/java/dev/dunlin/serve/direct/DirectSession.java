@@ -290,6 +290,11 @@ public final class DirectSession {
           Departures.remove(database, remove.node(), remove.force());
           post(call, () -> outbox.send(call, NodeReports.status(database.status())));
         }
+        case Request.RaiseLevel raise -> {
+          principal.checkAdministers("to raise the level");
+          Response level = new Response.Level(LevelRaises.ask(database, raise.level()));
+          post(call, () -> outbox.send(call, level));
+        }
         case Request.Describe describe -> {
           checkName(describe.name());
           postConfirmed(call, catalog -> outbox.send(call, describe(describe, catalog.get())));

@@ -14,6 +14,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migrations;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
@@ -123,6 +124,11 @@ final class SessionContext implements BindContext, Catalog {
   @Override
   public Optional<Relation> find(RelationId id) {
     return fetched().find(id);
+  }
+
+  @Override
+  public Level level() {
+    return fetched().level();
   }
 
   @Override

@@ -77,7 +77,8 @@ public record SystemTables(
         new Listing(
             "node_id:INTEGER, address, machine, zone, up:BOOLEAN, draining:BOOLEAN,"
                 + " shards_owned:INTEGER, shards_kept:INTEGER, shards_copying:INTEGER,"
-                + " roster:BIGINT, is_self:BOOLEAN, ready:BOOLEAN, version:BIGINT");
+                + " roster:BIGINT, is_self:BOOLEAN, ready:BOOLEAN, version:BIGINT,"
+                + " level:INTEGER, newest_level:INTEGER");
     Map<NodeId, Holdings> holdings = Holdings.of(status.roster());
     for (Member member : status.roster().members()) {
       Holdings held = requireNonNull(holdings.get(member.id()));
@@ -95,7 +96,9 @@ public record SystemTables(
           status.roster().number(),
           self,
           self ? status.ready() : null,
-          self ? status.version() : null);
+          self ? status.version() : null,
+          status.roster().levels().floor(),
+          status.roster().levels().newestOf(member.id()));
     }
     return rows;
   }

@@ -10,6 +10,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
@@ -36,6 +37,11 @@ class RecoveringNodeTest {
   private Catalog known = new OneTable(Access.NONE);
 
   record OneTable(Access access) implements Catalog {
+    @Override
+    public Level level() {
+      return Level.NEWEST;
+    }
+
     @Override
     public Optional<Relation> find(String name) {
       return Optional.of(TABLE);

@@ -36,6 +36,7 @@ import dev.dunlin.membership.Tenure;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.serve.ClientConnection;
@@ -233,6 +234,11 @@ class TroubledClusterTest {
   }
 
   private final class Troubled implements Database, Catalog, Subscription {
+    @Override
+    public Level level() {
+      return Level.NEWEST;
+    }
+
     @Override
     public Catalog catalog() {
 
@@ -456,6 +462,11 @@ class TroubledClusterTest {
 
     @Override
     public CompletableFuture<Workings> workings() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void raiseLevel(int level) {
       throw new UnsupportedOperationException();
     }
 

@@ -50,7 +50,7 @@ final class ViewDeclarations {
     try {
       return reader.forViewBeneath().plainViews().bindAgain(view).declared();
     } catch (SqlException error) {
-      if (view.planVersion() == Relation.View.PLAN_VERSION
+      if (view.planVersion() == reader.catalog().level().planVersion()
           || REFUSALS_OF_TEXT.stream().noneMatch(error.state()::startsWith)) {
         throw error;
       }

@@ -63,6 +63,7 @@ public final class Checker {
       cluster.watchCuts(cuts::add);
     }
     cluster.rosters().watch(new Continuity(cluster, this::tally)::adopted);
+    cluster.rosters().watch(new LevelAudit(cluster, this::tally)::adopted);
   }
 
   /** The partition, if any, in which this node is in the minority. */

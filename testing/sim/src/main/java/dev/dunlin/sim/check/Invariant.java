@@ -88,6 +88,12 @@ public enum Invariant {
   ERRORS_HAVE_A_REASON,
   /** No two different rosters have one number. */
   ONE_ROSTER_FOR_EACH_NUMBER,
+  /** No roster has a lower floor than an earlier one, and no node's catalog is above the floor. */
+  LEVEL_ONLY_RISES_BY_ROSTER,
+  /**
+   * A roster names only processes that can run at its floor, and knows which can run at the next.
+   */
+  NAMED_NODES_RUN_AT_THE_LEVEL,
   /** A node that is cut off from the majority acknowledges no write that came after the cut. */
   MINORITY_ACKNOWLEDGES_NOTHING,
   /** A cluster of five or more serves again without a node that has failed, and stays so. */

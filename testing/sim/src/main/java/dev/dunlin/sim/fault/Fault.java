@@ -67,7 +67,12 @@ public enum Fault {
    * Some keepers of a wide log lag, and a write is acknowledged without them. Its quorum then
    * stops. Up to two of those return with old or empty disks, and the others return late.
    */
-  LOSE_QUORUM;
+  LOSE_QUORUM,
+  /**
+   * In a cluster that the old release has founded, nodes restart with the new one, some go back,
+   * and the operator asks for its level at any moment.
+   */
+  UPGRADE;
 
   /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
   public static final long FIRST_SEED_OF_ALL_KINDS = 100_000_000;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.LevelRange;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -14,6 +15,7 @@ import dev.dunlin.sim.world.Drive;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
 import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sim.world.Releases;
 import dev.dunlin.sim.world.Scheduler;
 import dev.dunlin.sim.world.Speed;
 import java.time.Duration;
@@ -145,6 +147,7 @@ public final class Faults {
       case FLIP_BIT, BAD_SECTOR, WIPE, ROLL_BACK, DESTROY -> {
         return lose(fault, one);
       }
+      case UPGRADE -> changeReleases(2 * all.size());
       case JOIN -> cluster.addMachine();
       case GROW -> {
         return grow();
@@ -317,6 +320,39 @@ public final class Faults {
 
   private void crash(Machine machine) {
     last(random.nextInt(12) == 0 ? LASTING : DOWNTIME, stop(machine));
+  }
+
+  /** Later steps fall among other faults, and may come after the level has risen. */
+  private void changeReleases(int steps) {
+    if (steps == 0 || !isCovered(Fault.UPGRADE)) {
+      return;
+    }
+    List<Machine> all = new ArrayList<>(cluster.machines());
+    Collections.shuffle(all, random);
+    Optional<Machine> old =
+        all.stream().filter(machine -> machine.release().equals(Releases.OLD)).findFirst();
+    if (random.nextInt(6) == 0) {
+      restartWith(Releases.OLD, all.getFirst());
+    } else {
+      old.ifPresent(machine -> restartWith(Releases.NEW, machine));
+    }
+    last(DOWNTIME, this::askForNewLevel);
+    last(DOWNTIME, () -> changeReleases(steps - 1));
+  }
+
+  public void restartWith(LevelRange release, Machine machine) {
+    scheduler.note(() -> machine + " gets the release of " + release);
+    machine.install(release);
+    if (random.nextBoolean()) {
+      handOver(machine);
+    } else {
+      crash(machine);
+    }
+  }
+
+  /** Unlike the real command, it asks whether or not the members are ready for that. */
+  public void askForNewLevel() {
+    operator.askAny("to raise the level", database -> database.raiseLevel(Releases.NEW.newest()));
   }
 
   /** As a service manager does, it kills a process that takes too long. */

@@ -53,13 +53,17 @@ final class Operator {
     if (cluster.rosters().newest().member(node).isEmpty()) {
       return;
     }
+    askAny("to let go of " + node, request);
+    cluster.scheduler().after(ASK_MICROS, () -> keepAsking(node, request));
+  }
+
+  void askAny(String what, Consumer<Database> request) {
     List<NodeProcess> running = cluster.processes();
     if (!running.isEmpty()) {
       NodeProcess asked = running.get(random.nextInt(running.size()));
-      cluster.scheduler().note(() -> asked.machine() + " is asked to let go of " + node);
+      cluster.scheduler().note(() -> asked.machine() + " is asked " + what);
       request.accept(asked.database());
     }
-    cluster.scheduler().after(ASK_MICROS, () -> keepAsking(node, request));
   }
 
   private Stream<Member> members() {

@@ -7,6 +7,8 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Hosts;
+import dev.dunlin.overlay.LevelRange;
+import dev.dunlin.overlay.Levels;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -14,6 +16,7 @@ import dev.dunlin.segment.LsmTree;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,10 +44,11 @@ public final class Cluster {
   private final Layout layout;
   private final SplittableRandom random;
   private final int zoneCount;
-  private final Roster founding;
   private final Rosters rosters;
   private final Network network;
   private final Map<String, Machine> everMade = new LinkedHashMap<>();
+  private final Map<Long, LevelRange> releasesByProcess = new HashMap<>();
+  private Roster founding;
   private List<Machine> machines = List.of();
   private long cacheBytesMax = Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
@@ -67,12 +71,24 @@ public final class Cluster {
     }
     founding =
         Founding.roster(
-            members,
-            layout.shardsPerNode(),
-            layout.nodesPerShard(),
-            layout.gridWidth(),
-            layout.standby());
+                members,
+                layout.shardsPerNode(),
+                layout.nodesPerShard(),
+                layout.gridWidth(),
+                layout.standby())
+            .with(Levels.at(Releases.NEW.newest()));
     rosters = new Rosters(scheduler, founding);
+  }
+
+  /** Call before any node has started. */
+  public void foundWithOldRelease() {
+    machines.forEach(machine -> machine.install(Releases.OLD));
+    founding = founding.with(Levels.at(Releases.OLD.newest()));
+    rosters.refound(founding);
+  }
+
+  public LevelRange releaseOf(long process) {
+    return requireNonNull(releasesByProcess.get(process));
   }
 
   /** Nodes that start from now on have only this much room for caches. */
@@ -188,8 +204,12 @@ public final class Cluster {
             address,
             machine.zone(),
             Optional.of(founding).filter(first -> first.memberAt(address).isPresent()),
-            machines.stream().map(Machine::address).filter(seed -> !seed.equals(address)).toList());
-    machine.started(new NodeProcess(machine, origin, this, random.split()));
+            machines.stream().map(Machine::address).filter(seed -> !seed.equals(address)).toList(),
+            false,
+            machine.release());
+    NodeProcess process = new NodeProcess(machine, origin, this, random.split());
+    releasesByProcess.put(process.number(), machine.release());
+    machine.started(process);
     network.retransmit();
   }
 

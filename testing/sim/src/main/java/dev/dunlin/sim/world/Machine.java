@@ -2,6 +2,7 @@ package dev.dunlin.sim.world;
 
 import static dev.dunlin.core.Invariants.check;
 
+import dev.dunlin.overlay.LevelRange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Machine {
   private @Nullable NodeProcess process;
 
   private Speed speed = Speed.UNLIMITED;
+  private LevelRange release = Releases.NEW;
   private double load;
   private long heapBytes = 2L << 30;
   private long diskBytes = UNBOUNDED;
@@ -119,6 +121,15 @@ public final class Machine {
   /** Applies from its next start. */
   public void setHeapBytes(long bytes) {
     heapBytes = bytes;
+  }
+
+  /** Applies from its next start. */
+  public void install(LevelRange other) {
+    release = other;
+  }
+
+  public LevelRange release() {
+    return release;
   }
 
   /** As if a full collection had left too little room. */

@@ -193,6 +193,10 @@ public final class NodeProcess {
     eventLoop.execute(engine::start);
   }
 
+  long number() {
+    return engine.process();
+  }
+
   public Machine machine() {
     return machine;
   }
@@ -495,6 +499,15 @@ public final class NodeProcess {
     @Override
     public void cut(ShardId shard, LsmTree.Checkpoint delta) {
       cluster.cutWatcher.accept(shard, delta);
+    }
+
+    /** It exits, and its operator starts the right release. */
+    @Override
+    public void leftBehind(int level) {
+      scheduler.note(() -> machine + " is left behind at level " + level);
+      cluster.stop(machine, Cluster.Ending.KILL);
+      machine.install(Releases.NEW);
+      scheduler.after(random.nextLong(200_000), () -> cluster.start(machine));
     }
 
     @Override

@@ -23,6 +23,10 @@ public final class Rosters {
     newest = founding;
   }
 
+  void refound(Roster founding) {
+    newest = founding;
+  }
+
   public Roster newest() {
     return newest;
   }
