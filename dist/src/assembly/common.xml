@@ -24,6 +24,8 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>examples/**</include>
+        <include>client/python/pyproject.toml</include>
+        <include>client/python/src/dunlin/*</include>
       </includes>
       <excludes>
         <exclude>examples/pom.xml</exclude>
