@@ -199,6 +199,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [users-and-grants](users-and-grants.md) | Users, owners and grants | |
 | [second-node](second-node.md) | The Java client turns to a second node when one stalls | |
 | [shared-feeds](shared-feeds.md) | Filtered subscribers share one feed, one index and their snapshots' reads | |
+| [python-client](python-client.md) | The Python client: its watchdog, and what names a row in its copy | |
 
 ## Sources and sinks
 
