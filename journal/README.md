@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision as it was made: the problem, the options with their numbers, and the wrong guesses.
-Its figures are of the code of that time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs/) has an entry for each bug.
+Its figures are of the code of that time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs/README.md) has an entry for each bug, by area and cause.
 
 The last column says what of an entry has been replaced, and where to read on.
 
