@@ -20,7 +20,8 @@ public final class TextDictionary {
   /** What a look-up gives for a cell that has no code. */
   public static final int ABSENT = -1;
 
-  static final int CAPACITY = 4096;
+  /** All codes are below this power of two. */
+  public static final int CAPACITY = 4096;
 
   /** A cell's binary form is kept in this many longs, with zeros after its end. */
   private static final int CELL_WORDS = 4;

@@ -1,5 +1,7 @@
 package dev.dunlin.expr.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.LongHashSet;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
@@ -8,11 +10,12 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.TextDictionary;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A strict test of one operand against constants. When the operand is an input column, narrowing
+ * A test of one operand against constants, which passes its errors on. When the operand is an input column, narrowing
  * reads it in place, and copies nothing.
  */
 abstract class ColumnTest implements Kernel {
@@ -39,6 +42,15 @@ abstract class ColumnTest implements Kernel {
       truths[kept[i]] = 1;
     }
     return new LongColumn(truths, marksOf(column));
+  }
+
+  /** Whether it takes a row no longer than a {@link TextTest} would. */
+  boolean isQuick() {
+    return false;
+  }
+
+  final boolean readsInPlace() {
+    return operand instanceof InputColumn;
   }
 
   /** The result's marks, given the operand. */
@@ -85,16 +97,51 @@ abstract class ColumnTest implements Kernel {
 
     @Override
     byte @Nullable [] marksOf(Column column) {
-      byte[] marks = column.marks();
-      if (marks == null) {
-        return null;
-      }
-      byte[] nulls = new byte[marks.length];
-      for (int row = 0; row < marks.length; row++) {
-        nulls[row] = marks[row] == Marks.NULL ? Marks.NULL : Marks.VALUE;
-      }
-      return nulls;
+      byte[] marks = test.marksOf(column);
+      return marks == null ? null : only(marks, mark -> mark == Marks.NULL);
     }
+  }
+
+  /** Whether a cell is NULL, or whether it is a value. */
+  static final class IsNull extends ColumnTest {
+    private final byte wanted;
+
+    IsNull(Kernel operand, boolean wantsNull) {
+      super(operand);
+      wanted = wantsNull ? Marks.NULL : Marks.VALUE;
+    }
+
+    @Override
+    int keep(Column column, int[] cells, int[] places, int[] kept) {
+      int count = 0;
+      for (int i = 0; i < kept.length; i++) {
+        kept[count] = places[i];
+        count += column.mark(cells[i]) == wanted ? 1 : 0;
+      }
+      return count;
+    }
+
+    @Override
+    byte @Nullable [] marksOf(Column column) {
+      byte[] marks = column.marks();
+      return marks == null ? null : only(marks, mark -> mark != Marks.NULL);
+    }
+
+    @Override
+    boolean isQuick() {
+      return readsInPlace();
+    }
+  }
+
+  /** Some of these marks, or null if that leaves none. */
+  private static byte @Nullable [] only(byte[] marks, IntPredicate isKept) {
+    byte[] kept = new byte[marks.length];
+    int any = Marks.VALUE;
+    for (int row = 0; row < marks.length; row++) {
+      kept[row] = isKept.test(marks[row]) ? marks[row] : Marks.VALUE;
+      any |= kept[row];
+    }
+    return any == Marks.VALUE ? null : kept;
   }
 
   /** Whether a long is inside a closed range, or outside it. */
@@ -119,6 +166,39 @@ abstract class ColumnTest implements Kernel {
       for (int i = 0; i < kept.length; i++) {
         int cell = cells[i];
         int passes = (values[cell] - low <= width ? 1 : 0) ^ outside;
+        kept[count] = places[i];
+        count += marks == null || marks[cell] == Marks.VALUE ? passes : 0;
+      }
+      return count;
+    }
+  }
+
+  /** As {@link InRange}, for a remainder by a positive constant, which is never written down. */
+  static final class RemainderInRange extends ColumnTest {
+    private final long divisor;
+    private final long reciprocal;
+    private final long low;
+    private final long width;
+    private final int outside;
+
+    RemainderInRange(Kernel operand, long divisor, long low, long high, boolean inside) {
+      super(operand);
+      this.divisor = divisor;
+      reciprocal = IntegerArithmetic.reciprocalOf(divisor);
+      this.low = low + Long.MIN_VALUE;
+      width = high - this.low;
+      outside = inside ? 0 : 1;
+    }
+
+    @Override
+    int keep(Column column, int[] cells, int[] places, int[] kept) {
+      long[] values = ((LongColumn) column).values();
+      byte[] marks = column.marks();
+      int count = 0;
+      for (int i = 0; i < kept.length; i++) {
+        int cell = cells[i];
+        long remainder = IntegerArithmetic.remainder(values[cell], divisor, reciprocal);
+        int passes = (remainder - low <= width ? 1 : 0) ^ outside;
         kept[count] = places[i];
         count += marks == null || marks[cell] == Marks.VALUE ? passes : 0;
       }
@@ -154,11 +234,22 @@ abstract class ColumnTest implements Kernel {
     private final int hash;
     private final boolean equal;
 
+    // The text's last code, and a dictionary's own copy of it. Threads may race on these, since the
+    // code is used only if it stands for that very copy.
+    private int lastCode;
+    private String lastCopy;
+
     IsText(Kernel operand, String text, boolean equal) {
       super(operand);
       this.text = text;
+      lastCopy = text;
       hash = text.hashCode();
       this.equal = equal;
+    }
+
+    @Override
+    boolean isQuick() {
+      return readsInPlace();
     }
 
     @Override
@@ -168,7 +259,7 @@ abstract class ColumnTest implements Kernel {
       int count = 0;
       if (dictionary != null) {
         char[] codes = texts.codes();
-        int wanted = dictionary.codeOf(text);
+        int wanted = codeIn(dictionary);
         for (int i = 0; i < kept.length; i++) {
           int code = codes[cells[i]];
           kept[count] = places[i];
@@ -184,6 +275,19 @@ abstract class ColumnTest implements Kernel {
         count += value != null && (value.hashCode() == hash && value.equals(text)) == equal ? 1 : 0;
       }
       return count;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // To compare the characters would cost cache misses.
+    private int codeIn(TextDictionary dictionary) {
+      int code = lastCode;
+      if (dictionary.text(code) != lastCopy) {
+        code = dictionary.codeOf(text);
+        if (code != TextDictionary.ABSENT) {
+          lastCode = code;
+          lastCopy = requireNonNull(dictionary.text(code));
+        }
+      }
+      return code;
     }
   }
 

@@ -95,18 +95,9 @@ public final class Comparisons {
         operand, cell -> members.contains(Conversions.canonical(type, cell)));
   }
 
+  /** For all but plain longs, which have a {@link Range}. */
   private static Kernel compareWith(
       Comparison comparison, Type type, Kernel operand, Object constant) {
-    if (isPlainLong(type)) {
-      long bound = (Long) constant;
-      return switch (comparison) {
-        case EQUAL, NOT_EQUAL -> new ColumnTest.InRange(operand, bound, bound, comparison.holds(0));
-        case LESS, GREATER_OR_EQUAL ->
-            new ColumnTest.InRange(operand, bound, Long.MAX_VALUE, comparison.holds(0));
-        case GREATER, LESS_OR_EQUAL ->
-            new ColumnTest.InRange(operand, Long.MIN_VALUE, bound, comparison.holds(0));
-      };
-    }
     if (Types.isText(type) && comparison.isEquality()) {
       return new ColumnTest.IsText(operand, (String) constant, comparison.holds(0));
     }
@@ -144,7 +135,7 @@ public final class Comparisons {
   }
 
   /** Whether the order of the cells, as longs, is the order of the values. */
-  private static boolean isPlainLong(Type type) {
+  static boolean isPlainLong(Type type) {
     return type.heldAsLong() && !Floats.isFloat(type);
   }
 }

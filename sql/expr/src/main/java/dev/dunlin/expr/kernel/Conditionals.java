@@ -16,18 +16,6 @@ import java.util.List;
 final class Conditionals {
   private Conditionals() {}
 
-  static Kernel isNull(Kernel operand) {
-    return rows -> {
-      byte[] marks = operand.evaluate(rows).marks();
-      Result result = new Result(true, rows.count());
-      for (int row = 0; marks != null && row < marks.length; row++) {
-        result.longs[row] = marks[row] == Marks.NULL ? 1 : 0;
-        raiseError(result, row, marks[row]);
-      }
-      return result.build();
-    };
-  }
-
   static Kernel isError(Kernel operand) {
     return rows -> {
       byte[] marks = operand.evaluate(rows).marks();
@@ -41,10 +29,14 @@ final class Conditionals {
 
   /** A BOOLEAN with true in place of each error. */
   static Kernel trueOrError(Kernel condition) {
-    if (condition instanceof ColumnTest test) {
-      return new ColumnTest.OrError(test);
-    }
-    return rows -> {
+    return condition instanceof ColumnTest test
+        ? new ColumnTest.OrError(test)
+        : new TrueOrError(condition);
+  }
+
+  private record TrueOrError(Kernel condition) implements Kernel {
+    @Override
+    public Column evaluate(Rows rows) {
       LongColumn truths = condition.longs(rows);
       if (truths.marks() == null) {
         return truths;
@@ -58,34 +50,24 @@ final class Conditionals {
         }
       }
       return result.build();
-    };
-  }
+    }
 
-  static Kernel unlessError(Expr.Call call) {
-    Kernel[] arguments = Kernels.compileAll(call.arguments());
-    return rows -> {
-      Column value = arguments[0].evaluate(rows);
-      Result errors = null;
-      for (int i = 1; i < arguments.length; i++) {
-        byte[] marks = arguments[i].evaluate(rows).marks();
-        for (int row = 0; marks != null && row < marks.length; row++) {
-          if (Marks.isError(marks[row])) {
-            errors =
-                errors == null ? new Result(value instanceof LongColumn, marks.length) : errors;
-            errors.raise(row, marks[row]);
-          }
+    /** Until a part of an AND gives a NULL or an error, that is a plain filter. */
+    @Override
+    public Rows narrow(Rows rows) {
+      if (!(condition instanceof Junction all && all.needsAll)) {
+        return rows.where(longs(rows));
+      }
+      Rows left = rows;
+      for (int i = 0; i < all.parts.length && left.count() > 0; i++) {
+        LongColumn truths = all.parts[i].longs(left);
+        if (truths.marks() != null) {
+          return left.where(longs(left));
         }
+        left = left.where(truths);
       }
-      if (errors == null) {
-        return value;
-      }
-      for (int row = 0; row < rows.count(); row++) {
-        if (!errors.isMarked(row)) {
-          errors.copy(row, value, row);
-        }
-      }
-      return errors.build();
-    };
+      return left;
+    }
   }
 
   /** CASE. Each part is computed only for the rows that reach it. */
@@ -121,14 +103,19 @@ final class Conditionals {
     Kernel[] choices = Kernels.compileAll(call.arguments());
     return rows -> {
       Column first = choices[0].evaluate(rows);
-      if (first.marks() == null) {
+      byte[] marks = first.marks();
+      if (marks == null || choices.length == 1) {
         return first;
       }
-      Result result = new Result(first instanceof LongColumn, rows.count());
-      int[] open = Arrays.copyOf(Rows.counting(rows.count()), rows.count());
-      int openCount = open.length;
-      for (int choice = 0; choice < choices.length && openCount > 0; choice++) {
-        Column column = choice == 0 ? first : choices[choice].evaluate(rows.pick(open, openCount));
+      Result result = Result.withoutNulls(first);
+      int[] open = new int[rows.count()];
+      int openCount = 0;
+      for (int row = 0; row < open.length; row++) {
+        open[openCount] = row;
+        openCount += marks[row] == Marks.NULL ? 1 : 0;
+      }
+      for (int choice = 1; choice < choices.length && openCount > 0; choice++) {
+        Column column = choices[choice].evaluate(rows.pick(open, openCount));
         openCount = 0;
         for (int i = 0; i < column.size(); i++) {
           if (column.mark(i) == Marks.NULL && choice + 1 < choices.length) {

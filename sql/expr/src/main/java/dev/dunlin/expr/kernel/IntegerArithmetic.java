@@ -50,6 +50,12 @@ public final class IntegerArithmetic implements Kernel {
       }
     }
     LongColumn b = operand(right, rows);
+    if (a.size() == b.size() && a.size() == rows.count() && a.marks() == null && b.marks() == null) {
+      long[] values = withColumn(a.values(), b.values());
+      if (values != null) {
+        return new LongColumn(values);
+      }
+    }
     Result result = new Result(true, rows.count()).inherit(a).inherit(b);
     switch (operation) {
       case ADD -> add(a.values(), b.values(), result);
@@ -127,6 +133,21 @@ public final class IntegerArithmetic implements Kernel {
     };
   }
 
+  /** The same for a sum or a difference of two columns. */
+  private long @Nullable [] withColumn(long[] a, long[] b) {
+    if (operation != Operation.ADD && operation != Operation.SUBTRACT) {
+      return null;
+    }
+    long sign = operation == Operation.ADD ? 0 : -1;
+    long[] results = new long[a.length];
+    long bits = 0;
+    for (int row = 0; row < a.length; row++) {
+      results[row] = a[row] + ((b[row] ^ sign) - sign);
+      bits |= (a[row] ^ (a[row] >> (Long.SIZE - 1))) | (b[row] ^ (b[row] >> (Long.SIZE - 1)));
+    }
+    return bits < largest / 2 ? results : null;
+  }
+
   private long @Nullable [] linear(long[] a, long factor, long offset) {
     long[] results = new long[a.length];
     long bits = 0;
@@ -147,16 +168,30 @@ public final class IntegerArithmetic implements Kernel {
     return values;
   }
 
-  /** Multiplies by the reciprocal, which gives the quotient or one less. */
   private static long[] remainders(long[] a, long divisor) {
-    long reciprocal = Long.divideUnsigned(-1L, divisor);
+    long reciprocal = reciprocalOf(divisor);
     long[] remainders = new long[a.length];
     for (int row = 0; row < a.length; row++) {
-      long x = a[row];
-      long rest = x - Math.unsignedMultiplyHigh(x, reciprocal) * divisor;
-      remainders[row] = x < 0 ? x % divisor : rest >= divisor ? rest - divisor : rest;
+      remainders[row] = remainder(a[row], divisor, reciprocal);
     }
     return remainders;
+  }
+
+  /** For a positive divisor. */
+  static long reciprocalOf(long divisor) {
+    return Long.divideUnsigned(-1L, divisor);
+  }
+
+  /**
+   * Multiplies the magnitude by the reciprocal, which gives the quotient or one less. It has no
+   * branch, since no processor could predict which, nor the signs of hashed ids.
+   */
+  static long remainder(long x, long divisor, long reciprocal) {
+    long sign = x >> (Long.SIZE - 1);
+    long magnitude = (x ^ sign) - sign;
+    long rest = magnitude - Math.unsignedMultiplyHigh(magnitude, reciprocal) * divisor;
+    rest -= divisor & ((divisor - 1 - rest) >> (Long.SIZE - 1));
+    return (rest ^ sign) - sign;
   }
 
   /** A constant is given as one cell, which stands for all rows. */

@@ -10,8 +10,8 @@ import java.util.List;
 
 /** AND or OR. One part that decides the answer wins over NULLs and errors in the others. */
 final class Junction implements Kernel {
-  private final boolean needsAll;
-  private final Kernel[] parts;
+  final boolean needsAll;
+  final Kernel[] parts;
 
   Junction(boolean needsAll, Kernel... parts) {
     this.needsAll = needsAll;
@@ -65,13 +65,12 @@ final class Junction implements Kernel {
 
   @Override
   public Rows narrow(Rows rows) {
-    if (!needsAll) {
-      return Kernel.super.narrow(rows);
-    }
+    // The rows that no part has decided yet.
     Rows left = rows;
     for (int i = 0; i < parts.length && left.count() > 0; i++) {
-      left = parts[i].narrow(left);
+      Rows passed = parts[i].narrow(left);
+      left = needsAll ? passed : left.without(passed);
     }
-    return left;
+    return needsAll ? left : rows.without(left);
   }
 }

@@ -10,16 +10,7 @@ public interface Kernel {
 
   /** Those of the rows for which this BOOLEAN is true. */
   default Rows narrow(Rows rows) {
-    // A marked cell holds 0, so the values alone decide.
-    long[] truths = longs(rows).values();
-    int[] places = rows.places();
-    int[] kept = new int[truths.length];
-    int count = 0;
-    for (int i = 0; i < truths.length; i++) {
-      kept[count] = places[i];
-      count += (int) truths[i];
-    }
-    return rows.only(kept, count);
+    return rows.where(longs(rows));
   }
 
   /** As {@link #evaluate}, for a type that is held as longs. */

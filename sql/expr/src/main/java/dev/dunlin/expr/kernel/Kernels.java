@@ -21,7 +21,8 @@ public final class Kernels {
     return switch (expression) {
       case Expr.Input input -> new InputColumn(input.index());
       case Expr.Literal literal -> new Constant(literal.type().heldAsLong(), literal.cell());
-      case Expr.Call call -> LargeCall.meterIfLarge(call, compileCall(call));
+      case Expr.Call call ->
+          LargeCall.meterIfLarge(call, TextTest.rememberIfOfTexts(call, compileCall(call)));
       case Expr.Parameter _, Expr.ReadVersion _, Expr.VersionTime _, Expr.TableHorizon _ ->
           throw new IllegalArgumentException("no value was given for " + expression);
     };
@@ -52,6 +53,9 @@ public final class Kernels {
 
   private static Kernel compileCall(Expr.Call call) {
     List<Expr> arguments = call.arguments();
+    if (Range.of(call) instanceof Range range) {
+      return range.compile();
+    }
     Comparison comparison = Comparison.named(call.function());
     if (comparison != null) {
       return Comparisons.compare(comparison, arguments.get(0), arguments.get(1));
@@ -62,10 +66,10 @@ public final class Kernels {
           Ops.isTrueOrError(call)
               ? Conditionals.trueOrError(compile(arguments.getFirst()))
               : Junction.of(false, arguments);
-      case Ops.NOT -> new ColumnTest.InRange(compile(arguments.getFirst()), 0, 0, true);
-      case Ops.IS_NULL -> Conditionals.isNull(compile(arguments.getFirst()));
+      case Ops.NOT -> not(arguments.getFirst());
+      case Ops.IS_NULL -> new ColumnTest.IsNull(compile(arguments.getFirst()), true);
       case Ops.IS_ERROR -> Conditionals.isError(compile(arguments.getFirst()));
-      case Ops.UNLESS_ERROR -> Conditionals.unlessError(call);
+      case Ops.UNLESS_ERROR -> new UnlessError(call);
       case Ops.MASKED -> compile(arguments.getFirst());
       case Ops.NOT_DISTINCT -> Comparisons.notDistinct(arguments.get(0), arguments.get(1));
       case Ops.IN -> Comparisons.in(arguments.getFirst(), arguments.subList(1, arguments.size()));
@@ -85,6 +89,12 @@ public final class Kernels {
           Boxed.strict(call, row -> Conversions.canonical(call.type(), row.cell(0)));
       default -> FunctionTable.overloadOf(call).compile(call);
     };
+  }
+
+  private static Kernel not(Expr condition) {
+    return condition instanceof Expr.Call call && call.function().equals(Ops.IS_NULL)
+        ? new ColumnTest.IsNull(compile(call.arguments().getFirst()), false)
+        : new ColumnTest.InRange(compile(condition), 0, 0, true);
   }
 
   /** A function that was folded into a constant, or makes no text of its own, needs no limit. */

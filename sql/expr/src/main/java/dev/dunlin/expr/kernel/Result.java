@@ -4,6 +4,7 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.ObjectColumn;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A column being filled in any order. A cell that is marked loses whatever value it was given. */
@@ -22,6 +23,22 @@ final class Result {
     this.size = size;
     longs = heldAsLong ? new long[size] : NO_LONGS;
     objects = heldAsLong ? NO_OBJECTS : new Object[size];
+  }
+
+  /** A copy of a column, whose NULLs are still to be filled. */
+  static Result withoutNulls(Column column) {
+    Result result = new Result(column instanceof LongColumn, column.size());
+    switch (column) {
+      case LongColumn longs -> System.arraycopy(longs.values(), 0, result.longs, 0, result.size);
+      case ObjectColumn objects -> Arrays.setAll(result.objects, objects::cell);
+    }
+    byte[] marks = column.marks();
+    for (int row = 0; marks != null && row < marks.length; row++) {
+      if (Marks.isError(marks[row])) {
+        result.raise(row, marks[row]);
+      }
+    }
+    return result;
   }
 
   /** Takes on an argument's marks, as a strict function does. */

@@ -2,6 +2,7 @@ package dev.dunlin.expr.kernel;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -64,6 +65,33 @@ public final class Rows {
   /** The rows at some other places in the batch. */
   Rows only(int[] kept, int keptCount) {
     return new Rows(batch, kept, keptCount);
+  }
+
+  /** Those for which a BOOLEAN with a cell for each is true. A marked cell holds 0. */
+  Rows where(LongColumn condition) {
+    long[] truths = condition.values();
+    int[] kept = new int[truths.length];
+    int keptCount = 0;
+    for (int i = 0; i < truths.length; i++) {
+      kept[keptCount] = places[i];
+      keptCount += (int) truths[i];
+    }
+    return only(kept, keptCount);
+  }
+
+  /** These rows, less some of them. */
+  Rows without(Rows some) {
+    if (some.count == 0) {
+      return this;
+    }
+    int[] rest = new int[count];
+    int restCount = 0;
+    for (int i = 0; i < count; i++) {
+      rest[restCount] = places[i];
+      // Each row so far that is not in the rest was one of those.
+      restCount += places[i] != some.places[Math.min(i - restCount, some.count - 1)] ? 1 : 0;
+    }
+    return only(rest, restCount);
   }
 
   /** Some of these rows, by their ascending indexes among them. */
