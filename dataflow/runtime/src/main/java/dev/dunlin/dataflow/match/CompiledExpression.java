@@ -57,11 +57,6 @@ public final class CompiledExpression {
     return evaluator.evaluate(batch);
   }
 
-  /** The value for each of these rows. */
-  Column evaluate(Batch batch, int[] rows) {
-    return evaluator.evaluate(batch, rows);
-  }
-
   long cost() {
     return cost;
   }

@@ -7,7 +7,6 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.ColumnFiller;
 import dev.dunlin.core.LongColumn;
-import dev.dunlin.expr.Expr;
 import dev.dunlin.operators.aggregate.Selection;
 import dev.dunlin.operators.aggregate.SharedColumn;
 import java.util.ArrayList;
@@ -66,8 +65,7 @@ public final class Fanout<D> {
 
   private final List<D> destinations;
   private final PredicateIndex index;
-  private final CompiledExpression[] compiledExpressions;
-  private final int[] usersByTerm;
+  private final Terms terms;
   private final int[][] termsByPath;
   private final int[] operatorByPath;
 
@@ -118,9 +116,7 @@ public final class Fanout<D> {
       }
       pathEnds[destination] = number;
     }
-    compiledExpressions = termNumbers.keySet().toArray(CompiledExpression[]::new);
-    usersByTerm = new int[compiledExpressions.length];
-    Arrays.stream(termsByPath).flatMapToInt(Arrays::stream).forEach(term -> usersByTerm[term]++);
+    terms = new Terms(List.copyOf(termNumbers.keySet()), termsByPath);
     index = new PredicateIndex(List.copyOf(filters.keySet()));
     pathsByFilter =
         filters.values().stream()
@@ -131,8 +127,7 @@ public final class Fanout<D> {
   private Fanout(Fanout<D> base, BitSet gone, @Nullable Fanout<D> added) {
     destinations = base.destinations;
     index = base.index;
-    compiledExpressions = base.compiledExpressions;
-    usersByTerm = base.usersByTerm;
+    terms = base.terms;
     termsByPath = base.termsByPath;
     operatorByPath = base.operatorByPath;
     pathEnds = base.pathEnds;
@@ -212,7 +207,7 @@ public final class Fanout<D> {
     private final Batch batch;
     private final SharedColumn weights;
     private final int[][] rowsByPath = new int[termsByPath.length][];
-    private final @Nullable SharedColumn[] evaluated = new SharedColumn[compiledExpressions.length];
+    private final @Nullable SharedColumn[] evaluated = new SharedColumn[terms.count()];
     private final IntArrayList paths = new IntArrayList();
     private int rowCount;
 
@@ -271,9 +266,7 @@ public final class Fanout<D> {
         return batch.withColumns(columns);
       }
       for (int place = 0; place < firstTerms.length; place++) {
-        ColumnFiller filler =
-            new ColumnFiller(
-                compiledExpressions[firstTerms[place]].expression().type().heldAsLong(), size);
+        ColumnFiller filler = new ColumnFiller(terms.isHeldAsLong(firstTerms[place]), size);
         for (int at = from; at < to; at++) {
           fill(filler, termsByPath[paths.get(at)][place], rowsByPath[paths.get(at)]);
         }
@@ -298,7 +291,7 @@ public final class Fanout<D> {
           int term = termsByPath[path][skippedColumns + place];
           columns[place] =
               isCheaperOnSome(term, rows)
-                  ? SharedColumn.selected(compiledExpressions[term].evaluate(batch, rows))
+                  ? SharedColumn.selected(terms.evaluate(term, batch, rows))
                   : whole(term);
         }
         selections.add(new Selection(operatorByPath[path], columns, weights, rows));
@@ -307,11 +300,10 @@ public final class Fanout<D> {
     }
 
     private void fill(ColumnFiller filler, int term, int[] rows) {
-      Expr expression = compiledExpressions[term].expression();
-      if (expression instanceof Expr.Literal literal) {
-        filler.repeat(literal.cell(), rows.length);
-      } else if (expression instanceof Expr.Call && isCheaperOnSome(term, rows)) {
-        filler.append(compiledExpressions[term].evaluate(batch, rows));
+      if (terms.isConstant(term)) {
+        terms.repeat(term, rows.length, filler);
+      } else if (!terms.isInput(term) && isCheaperOnSome(term, rows)) {
+        filler.append(terms.evaluate(term, batch, rows));
       } else {
         filler.gather(whole(term).column(), rows, 0, rows.length);
       }
@@ -319,13 +311,13 @@ public final class Fanout<D> {
 
     private boolean isCheaperOnSome(int term, int[] rows) {
       return evaluated[term] == null
-          && CompiledExpression.isCheaperOnSome(rows.length, usersByTerm[term], batch);
+          && CompiledExpression.isCheaperOnSome(rows.length, terms.userCount(term), batch);
     }
 
     private SharedColumn whole(int term) {
       SharedColumn column = evaluated[term];
       if (column == null) {
-        column = SharedColumn.whole(compiledExpressions[term].evaluate(batch));
+        column = SharedColumn.whole(terms.evaluate(term, batch));
         evaluated[term] = column;
       }
       return column;

@@ -53,7 +53,7 @@ final class PredicateIndex {
   private static final int BY_BLOCK = -1;
 
   /** A condition that no index answers. */
-  private record Residual(int number, CompiledExpression condition, int users) {}
+  private record Residual(int number, Evaluator evaluator, long cost, int users) {}
 
   /**
    * @param posted the comparison that postings answer, if the access is by those
@@ -158,11 +158,11 @@ final class PredicateIndex {
                     condition,
                     _ ->
                         new Residual(
-                            residuals.size(), condition, requireNonNull(users.get(condition)))));
+                            residuals.size(), condition.evaluator(), condition.cost(), requireNonNull(users.get(condition)))));
       }
     }
     // The users of a condition share its cost.
-    rest.sort(Comparator.comparingLong(each -> each.condition().cost() / each.users()));
+    rest.sort(Comparator.comparingLong(each -> each.cost() / each.users()));
     int access = posted != null ? numberOf(posted) : compared.isEmpty() ? ALL_ROWS : BY_BLOCK;
     return new Filter(number, access, posted, compared, List.copyOf(rest));
   }
@@ -245,6 +245,9 @@ final class PredicateIndex {
     /** A bit for each row that meets a residual, once that has been evaluated on all rows. */
     private final long[] @Nullable [] bitsByResidual = new long[residuals.size()][];
 
+    /** The same rows as a list, for the filters that begin with it. */
+    private final int[] @Nullable [] rowsByResidual = new int[residuals.size()][];
+
     Probe(Batch batch, IntPredicate isWanted, Matches matches) {
       this.isWanted = isWanted;
       this.batch = batch;
@@ -319,16 +322,20 @@ final class PredicateIndex {
     }
 
     private int[] select(Residual residual, int[] candidates) {
-      long[] bits = bitsByResidual[residual.number()];
-      if (bits == null) {
-        Evaluator evaluator = residual.condition().evaluator();
+      int[] rows = rowsByResidual[residual.number()];
+      if (rows == null) {
+        Evaluator evaluator = residual.evaluator();
         if (CompiledExpression.isCheaperOnSome(candidates.length, residual.users(), batch)) {
           return evaluator.select(batch, candidates);
         }
-        int[] rows = evaluator.select(batch);
-        if (residual.users() == 1 && candidates.length == batch.size()) {
-          return rows;
-        }
+        rows = evaluator.select(batch);
+        rowsByResidual[residual.number()] = rows;
+      }
+      if (candidates.length == batch.size()) {
+        return rows;
+      }
+      long[] bits = bitsByResidual[residual.number()];
+      if (bits == null) {
         bits = new long[Math.ceilDiv(batch.size(), Long.SIZE)];
         for (int row : rows) {
           bits[row / Long.SIZE] |= 1L << row;
