@@ -13,6 +13,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.meter.Meter;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,6 +68,26 @@ class RandomConditionsTest {
     assertThat(codedBatches).isGreaterThan(3000);
   }
 
+  /** Views share their kernels, so what one pass never computed must not count for another. */
+  @Test
+  void aMeterThatStopsACallLeavesNoTrace() {
+    Meter stopping =
+        new Meter() {
+          @Override
+          public boolean admits(Object call) {
+            return false;
+          }
+        };
+    for (int seed = 0; seed < 1500; seed++) {
+      random = new Random(seed);
+      Expr condition = condition(2);
+      Evaluator evaluator = Evaluator.compile(condition);
+      Batch batch = batch();
+      var _ = stopping.during(() -> evaluator.evaluate(batch));
+      compare(evaluator, condition, batch, "seed " + seed);
+    }
+  }
+
   private void compare(Evaluator evaluator, Expr condition, Batch batch, String seed) {
     List<Object> right =
         IntStream.range(0, batch.size()).mapToObj(row -> interpret(condition, batch, row)).toList();
@@ -112,7 +133,8 @@ class RandomConditionsTest {
     Supplier<Expr> part = () -> number(depth - 1);
     return switch (depth == 0 ? 0 : random.nextInt(6)) {
       case 0 -> new Expr.Input(random.nextInt(2), Type.BIGINT);
-      case 1, 2 -> ofLongs("%", part.get(), literal(pick(List.of(1L, 2L, 7L, -3L, Long.MAX_VALUE))));
+      case 1, 2 ->
+          ofLongs("%", part.get(), literal(pick(List.of(1L, 2L, 7L, -3L, Long.MAX_VALUE))));
       case 3 -> ofLongs(pick(List.of("+", "-")), part.get(), part.get());
       case 4 -> ofLongs(Ops.COALESCE, part.get(), part.get(), part.get());
       default -> ofLongs(Ops.UNLESS_ERROR, part.get(), part.get(), text());
@@ -184,14 +206,16 @@ class RandomConditionsTest {
           ? cellOf(batch.column(input.index()), row)
           : requireNonNull(((Expr.Literal) expression).cell());
     }
-    List<Object> cells = call.arguments().stream().map(each -> interpret(each, batch, row)).toList();
+    List<Object> cells =
+        call.arguments().stream().map(each -> interpret(each, batch, row)).toList();
     Object first = cells.getFirst();
     return switch (call.function()) {
       case Ops.AND -> cells.contains(0L) ? 0L : worstOr(cells.stream(), 1L);
       case Ops.OR -> cells.contains(1L) ? 1L : worstOr(cells.stream(), 0L);
       case Ops.IS_NULL -> isError(first) ? first : truth(first.equals(NULL));
       case Ops.IS_ERROR -> truth(isError(first));
-      case Ops.COALESCE -> cells.stream().filter(cell -> !cell.equals(NULL)).findFirst().orElse(NULL);
+      case Ops.COALESCE ->
+          cells.stream().filter(cell -> !cell.equals(NULL)).findFirst().orElse(NULL);
       case Ops.UNLESS_ERROR ->
           worstOr(cells.stream().skip(1).filter(RandomConditionsTest::isError), first);
       default ->
@@ -225,7 +249,7 @@ class RandomConditionsTest {
   private static Object worstOr(Stream<Object> cells, Object otherwise) {
     return cells
         .filter(Mark.class::isInstance)
-        .max(Comparator.comparing(cell -> ((Mark) cell).mark()))
+        .max(Comparator.comparingInt(cell -> ((Mark) cell).mark()))
         .orElse(otherwise);
   }
 

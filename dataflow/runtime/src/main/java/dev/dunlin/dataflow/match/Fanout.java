@@ -10,7 +10,6 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.operators.aggregate.Selection;
 import dev.dunlin.operators.aggregate.SharedColumn;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;

@@ -158,7 +158,10 @@ final class PredicateIndex {
                     condition,
                     _ ->
                         new Residual(
-                            residuals.size(), condition.evaluator(), condition.cost(), requireNonNull(users.get(condition)))));
+                            residuals.size(),
+                            condition.evaluator(),
+                            condition.cost(),
+                            requireNonNull(users.get(condition)))));
       }
     }
     // The users of a condition share its cost.

@@ -15,8 +15,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A test of one operand against constants, which passes its errors on. When the operand is an input column, narrowing
- * reads it in place, and copies nothing.
+ * A test of one operand against constants, which passes its errors on. When the operand is an input
+ * column, narrowing reads it in place, and copies nothing.
  */
 abstract class ColumnTest implements Kernel {
   private final Kernel operand;

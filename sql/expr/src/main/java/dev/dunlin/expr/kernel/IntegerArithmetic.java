@@ -50,7 +50,10 @@ public final class IntegerArithmetic implements Kernel {
       }
     }
     LongColumn b = operand(right, rows);
-    if (a.size() == b.size() && a.size() == rows.count() && a.marks() == null && b.marks() == null) {
+    if (a.size() == b.size()
+        && a.size() == rows.count()
+        && a.marks() == null
+        && b.marks() == null) {
       long[] values = withColumn(a.values(), b.values());
       if (values != null) {
         return new LongColumn(values);

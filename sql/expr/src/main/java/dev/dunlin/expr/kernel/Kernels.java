@@ -53,7 +53,8 @@ public final class Kernels {
 
   private static Kernel compileCall(Expr.Call call) {
     List<Expr> arguments = call.arguments();
-    if (Range.of(call) instanceof Range range) {
+    Range range = Range.of(call);
+    if (range != null) {
       return range.compile();
     }
     Comparison comparison = Comparison.named(call.function());

@@ -55,10 +55,13 @@ record Range(Expr value, long low, long high, boolean inside) {
   }
 
   private static @Nullable Range ofComparison(Expr condition) {
-    if (!(condition instanceof Expr.Call(String function, List<Expr> sides, Type _)
-        && Comparison.named(function) instanceof Comparison comparison
-        && Comparisons.isPlainLong(sides.getFirst().type())
-        && sides.get(1) instanceof Expr.Literal(Type _, Long bound))) {
+    if (!(condition instanceof Expr.Call(String function, List<Expr> sides, Type _))) {
+      return null;
+    }
+    Comparison comparison = Comparison.named(function);
+    if (comparison == null
+        || !Comparisons.isPlainLong(sides.getFirst().type())
+        || !(sides.get(1) instanceof Expr.Literal(Type _, Long bound))) {
       return null;
     }
     Expr value = sides.getFirst();

@@ -8,17 +8,26 @@ import dev.dunlin.core.ObjectColumn;
 import dev.dunlin.core.TextDictionary;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.value.Meaning;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A condition on one or two columns of text, such as {@code lower(currency) LIKE '%u%'}. While those
- * have {@linkplain TextDictionary codes}, it remembers whether each combination is true or false,
- * and a row costs one look into a small table. NULLs and errors are computed each time.
+ * A condition on one or two columns of text, such as {@code lower(currency) LIKE '%u%'}. While
+ * those have {@linkplain TextDictionary codes}, it remembers whether each combination is true or
+ * false, and a row costs one look into a small table. NULLs and errors are computed each time.
  */
 final class TextTest implements Kernel {
   /** Bounds the search for the columns, which is made at each call of an expression. */
   private static final int CALLS_MAX = 32;
+
+  /**
+   * These make a value of an error. A call that a meter has stopped gives an error for one pass
+   * only, and nothing that follows from that may be remembered.
+   */
+  private static final Set<String> HIDING_ERRORS =
+      Set.of(Ops.IS_ERROR, Ops.KEY_HASH, Ops.KEY_AMONG);
 
   private static final int CODE_BITS = Integer.numberOfTrailingZeros(TextDictionary.CAPACITY);
   private static final int SLOT_BITS_MIN = 6;
@@ -82,7 +91,8 @@ final class TextTest implements Kernel {
 
   /** The call's kernel, behind such a table if that can serve it and saves anything. */
   static Kernel rememberIfOfTexts(Expr.Call call, Kernel kernel) {
-    if (!call.type().equals(Type.BOOLEAN) || (kernel instanceof ColumnTest test && test.isQuick())) {
+    if (!call.type().equals(Type.BOOLEAN)
+        || (kernel instanceof ColumnTest test && test.isQuick())) {
       return kernel;
     }
     IntArrayList columns = new IntArrayList(2);
@@ -95,11 +105,11 @@ final class TextTest implements Kernel {
   public Column evaluate(Rows rows) {
     if (!(rows.batch().column(firstColumn) instanceof ObjectColumn first
         && rows.batch().column(secondColumn) instanceof ObjectColumn second
-        && first.dictionary() instanceof TextDictionary dictionary
-        && dictionary.equals(second.dictionary()))) {
+        && first.dictionary() != null
+        && first.dictionary().equals(second.dictionary()))) {
       return kernel.evaluate(rows);
     }
-    Outcomes outcomes = outcomesFor(dictionary);
+    Outcomes outcomes = outcomesFor(first.dictionary());
     int[] places = rows.places();
     long[] truths = new long[rows.count()];
     long any = 0;
@@ -141,7 +151,9 @@ final class TextTest implements Kernel {
   private Outcomes outcomesFor(TextDictionary dictionary) {
     Outcomes outcomes = known;
     Meaning meaning = Meaning.current();
-    if (outcomes == null || !outcomes.dictionary.equals(dictionary) || outcomes.meaning != meaning) {
+    if (outcomes == null
+        || !outcomes.dictionary.equals(dictionary)
+        || outcomes.meaning != meaning) {
       outcomes = new Outcomes(dictionary, meaning, SLOT_BITS_MIN);
       known = outcomes;
     }
@@ -159,7 +171,7 @@ final class TextTest implements Kernel {
 
   /**
    * Adds the columns that an expression reads, and says how many of so many calls are left. That is
-   * negative if it has more, or reads anything but two texts.
+   * negative if it has more, hides errors, or reads anything but two texts.
    */
   private static int findColumns(Expr expression, IntArrayList columns, int callsLeft) {
     if (expression instanceof Expr.Input(int index, Type type)) {
@@ -170,7 +182,7 @@ final class TextTest implements Kernel {
     }
     int left = callsLeft;
     if (expression instanceof Expr.Call call) {
-      left--;
+      left = HIDING_ERRORS.contains(call.function()) ? -1 : left - 1;
       for (int at = 0; at < call.arguments().size() && left >= 0; at++) {
         left = findColumns(call.arguments().get(at), columns, left);
       }

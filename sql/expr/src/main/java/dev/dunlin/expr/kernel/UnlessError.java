@@ -46,7 +46,8 @@ final class UnlessError implements Kernel {
     byte[] @Nullable [] marks = null;
     for (int cause = 0; cause < causes.length; cause++) {
       byte[] own =
-          causes[cause] instanceof InputColumn(int index) && rows.batch().column(index).marks() == null
+          causes[cause] instanceof InputColumn(int index)
+                  && rows.batch().column(index).marks() == null
               ? null
               : causes[cause].evaluate(rows).marks();
       if (own != null && hasError(own)) {
@@ -73,7 +74,8 @@ final class UnlessError implements Kernel {
     if (expression instanceof Expr.Call call && call.function().equals(Ops.UNLESS_ERROR)) {
       List<Source> causes = new ArrayList<>();
       for (Expr cause : call.arguments().subList(1, call.arguments().size())) {
-        if (sourceOf(cause, false, numbers) instanceof Source source) {
+        Source source = sourceOf(cause, false, numbers);
+        if (source != null) {
           causes.add(source);
         }
       }
@@ -89,7 +91,9 @@ final class UnlessError implements Kernel {
     return switch (source) {
       case null -> Marks.VALUE;
       case Cause(int number) ->
-          marks[number] instanceof byte[] own && Marks.isError(own[row]) ? own[row] : Marks.VALUE;
+          marks[number] != null && Marks.isError(marks[number][row])
+              ? marks[number][row]
+              : Marks.VALUE;
       case Nest nest -> {
         byte largest = Marks.VALUE;
         for (Source cause : nest.causes) {
