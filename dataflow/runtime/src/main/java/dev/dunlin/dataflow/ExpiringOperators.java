@@ -5,11 +5,13 @@ import com.carrotsearch.hppc.cursors.ObjectCursor;
 import dev.dunlin.core.RelationId;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's operators that have a {@link Lifetime}. It moves their cutoffs with the horizons. */
 final class ExpiringOperators {
@@ -19,6 +21,9 @@ final class ExpiringOperators {
   private static final class Group {
     final Set<Running> members = new LinkedHashSet<>();
     long floor = Long.MIN_VALUE;
+
+    /** The members that may read their expired rows, as of the watchers and the plan below. */
+    List<Running> readers = List.of();
   }
 
   /** The operators of a stage that run first, or else its others. */
@@ -32,6 +37,8 @@ final class ExpiringOperators {
   }
 
   private final IntObjectHashMap<Phase> phases = new IntObjectHashMap<>();
+  private @Nullable Watchers readersWatchers;
+  private @Nullable SharedPlan readersPlan;
 
   /** Takes an operator's lifetime from a plan that the shard switches to. */
   void review(Running operator, SharedPlan plan) {
@@ -64,10 +71,28 @@ final class ExpiringOperators {
     }
   }
 
-  /** Gives each lifetime with its operators, once for each phase that has some. */
-  void forEachGroup(BiConsumer<Lifetime, Set<Running>> out) {
+  /**
+   * Gives each lifetime with those of its operators that may {@linkplain Running#readsExpired read
+   * their expired rows}, once for each phase that has some. Most operators do not.
+   *
+   * @param plan the one that the shard has last switched to
+   */
+  @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
+  void forEachGroupOfReaders(
+      Watchers watchers, SharedPlan plan, BiConsumer<Lifetime, List<Running>> out) {
+    boolean isStale = watchers != readersWatchers || plan != readersPlan;
+    readersWatchers = watchers;
+    readersPlan = plan;
     for (ObjectCursor<Phase> phase : phases.values()) {
-      phase.value.groups.forEach((lifetime, group) -> out.accept(lifetime, group.members));
+      phase.value.groups.forEach((lifetime, group) -> {
+        if (isStale) {
+          group.readers =
+              group.members.stream().filter(each -> each.mayReadExpired(watchers)).toList();
+        }
+        if (!group.readers.isEmpty()) {
+          out.accept(lifetime, group.readers);
+        }
+      });
     }
   }
 

@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,12 @@ final class ExpiryForecast {
   /** This part of the bound is left for the estimate's error. */
   private static final int ERROR_PART = 8;
 
+  /** A sample reads a block of every run, so none is taken for a guess under this part. */
+  private static final int GUESS_PART = 2;
+
+  /** Also stands for the rows of a sample that had none, as those of a rule often do. */
+  private static final long ROW_BYTES_MIN = 64;
+
   private record Load(int operator, long bytes) {}
 
   private final ShardOperators operators;
@@ -52,31 +59,36 @@ final class ExpiryForecast {
     }
 
     long bytesMax = MeterHost.current().passBytesMax(shard.recentBytesMax());
-    Map<Integer, List<Load>> byStage = new TreeMap<>();
-    operators.expiring.forEachGroup((lifetime, members) -> {
-      List<Running> watched =
-          members.stream()
-              .filter(each -> epoch.watchers.watches(each.number) && canSample(each))
-              .toList();
-      if (watched.isEmpty()) {
-        return;
-      }
-      long from = lifetime.floor(before);
-      long to = lifetime.floor(horizons);
-      if (from < to) {
-        for (Running operator : watched) {
-          Sample sample =
-              new Sample(epoch.watchers.of(operator.number), lifetime.column(), from, to);
-          long bytes =
-              sample.estimate((StatefulInstance) operator.operatorInstance, finished, bytesMax);
-          byStage
-              .computeIfAbsent(operator.node.operator().stage(), _ -> new ArrayList<>())
-              .add(new Load(operator.number, bytes));
-        }
+    Map<Integer, List<Sample>> byStage = new TreeMap<>();
+    operators.expiring.forEachGroupOfReaders(
+        epoch.watchers,
+        operators.plan(),
+        (lifetime, members) -> {
+          long from = lifetime.floor(before);
+          long to = lifetime.floor(horizons);
+          for (Running operator : from < to ? members : List.<Running>of()) {
+            if (epoch.watchers.watches(operator.number) && canSample(operator)) {
+              byStage
+                  .computeIfAbsent(operator.node.operator().stage(), _ -> new ArrayList<>())
+                  .add(
+                      new Sample(
+                          operator,
+                          epoch.watchers.of(operator.number),
+                          lifetime.column(),
+                          from,
+                          to));
+            }
+          }
+        });
+    byStage.forEach((stage, samples) -> {
+      if (samples.stream().mapToDouble(each -> each.guessBytes(finished)).sum()
+          > (double) bytesMax / GUESS_PART) {
+        List<Load> loads = new ArrayList<>();
+        samples.forEach(
+            each -> loads.add(new Load(each.operator.number, each.estimate(finished, bytesMax))));
+        haltLargest(loads, bytesMax - bytesMax / ERROR_PART, epoch, stage);
       }
     });
-    byStage.forEach(
-        (stage, loads) -> haltLargest(loads, bytesMax - bytesMax / ERROR_PART, epoch, stage));
   }
 
   private boolean canSample(Running operator) {
@@ -100,22 +112,38 @@ final class ExpiryForecast {
    * Weighs what some views show of an operator's rows with a time from one floor up to the next.
    */
   private static final class Sample {
+    private final Running operator;
+    private final StatefulInstance holder;
     private final List<ViewPlan> views;
     private final int column;
     private final long from;
     private final long to;
     private long rowCount;
     private long rowBytes;
+    private long leavingCount;
     private long shownBytes;
 
-    Sample(List<ViewPlan> views, int column, long from, long to) {
+    Sample(Running operator, List<ViewPlan> views, int column, long from, long to) {
+      this.operator = operator;
+      holder = (StatefulInstance) operator.operatorInstance;
       this.views = views;
       this.column = column;
       this.from = from;
       this.to = to;
     }
 
-    long estimate(StatefulInstance holder, long version, long bytesMax) {
+    /**
+     * Reads nothing, and errs on the high side: as if all rows of the runs that reach into those
+     * times left, and were as wide as those of the last sample.
+     */
+    double guessBytes(long version) {
+      long rows = holder.scanCostRows(version, column, new TimeRange(from, to - 1));
+      return rows > 0 && operator.sampledRowBytes == 0
+          ? Double.POSITIVE_INFINITY
+          : (double) rows * (double) operator.sampledRowBytes * views.size();
+    }
+
+    long estimate(long version, long bytesMax) {
       try {
         // A wide row costs as much as many narrow ones, so the first arcs may have none.
         long arcPerRow = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(holder.storesAt(version)));
@@ -125,6 +153,10 @@ final class ExpiryForecast {
           holder.read(holder.storesAt(version), new Arc(read, next), this::add);
           read = next;
         } while (read < Arc.TURN && read / arcPerRow < COST_ROWS_MAX && !isEnough(read, bytesMax));
+        operator.sampledRowBytes =
+            Math.max(
+                ROW_BYTES_MIN,
+                Math.max(rowBytes / Math.max(1, rowCount), shownBytes / Math.max(1, leavingCount)));
         return (long) ((double) shownBytes * Arc.TURN / read);
       } catch (RuntimeException _) {
         // The operator's own pass reads those rows too, and knows whom to blame.
@@ -147,6 +179,7 @@ final class ExpiryForecast {
               times.mark(row) == Marks.VALUE
                   && from <= times.values()[row]
                   && times.values()[row] < to);
+      leavingCount += leaving.size();
       if (!leaving.isEmpty()) {
         views.forEach(view -> view.derive(leaving, shown -> shownBytes += HeldRows.bytesOf(shown)));
       }

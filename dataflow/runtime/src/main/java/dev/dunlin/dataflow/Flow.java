@@ -133,17 +133,20 @@ final class Flow implements ShardFlow {
     if (watched == null) {
       return;
     }
-    operators.expiring.forEachGroup((lifetime, members) -> {
-      long floor = lifetime.floor(from);
-      long next = lifetime.floor(to);
-      for (Running operator : next == Long.MIN_VALUE ? Set.<Running>of() : members) {
-        if (!halts.has(operator.number) && operator.readsExpired(watched, operators.plan())) {
-          operator.operatorInstance.forEachExpiring(
-              lifetime.column(),
-              (store, column) -> expectations.expect(store, column, floor, next));
-        }
-      }
-    });
+    operators.expiring.forEachGroupOfReaders(
+        watched,
+        operators.plan(),
+        (lifetime, members) -> {
+          long floor = lifetime.floor(from);
+          long next = lifetime.floor(to);
+          for (Running operator : next == Long.MIN_VALUE ? List.<Running>of() : members) {
+            if (!halts.has(operator.number) && operator.readsExpired(watched, operators.plan())) {
+              operator.operatorInstance.forEachExpiring(
+                  lifetime.column(),
+                  (store, column) -> expectations.expect(store, column, floor, next));
+            }
+          }
+        });
   }
 
   @Override

@@ -88,6 +88,9 @@ final class Running {
 
   final CpuAccounts.Account account = new CpuAccounts.Account();
 
+  /** What a row took in the last sample of an {@link ExpiryForecast}, or 0 before the first. */
+  long sampledRowBytes;
+
   /** The size of its caches when it was last weighed. */
   long bytes;
 
@@ -173,6 +176,11 @@ final class Running {
   boolean givesExpired(Watchers watchers, SharedPlan plan) {
     return !node.operator().isThreshold()
         && (watchers.watches(number) || (node.hasFeeds() && readersOfExpired(plan).hasFeeds()));
+  }
+
+  /** If not, {@link #readsExpired} is false for as long as the plan and the watchers stay. */
+  boolean mayReadExpired(Watchers watchers) {
+    return watchers.watches(number) || node.hasFeeds() || operatorInstance instanceof JoinInstance;
   }
 
   /** A join also reads them to take them out of its cache. */

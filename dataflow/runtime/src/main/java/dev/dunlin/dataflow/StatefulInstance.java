@@ -28,6 +28,7 @@ import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.StoreHorizon;
+import dev.dunlin.segment.TimeRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -253,6 +254,12 @@ class StatefulInstance implements OperatorInstance {
 
   long scanCostRows(Stores stored) {
     return state.snapshotRowCount(stored);
+  }
+
+  /** The same for the keys of some times, or for all if it is stored by another time. */
+  long scanCostRows(long version, int column, TimeRange times) {
+    Snapshot keys = storesAt(version).saved(0);
+    return (column == timeColumn ? keys.within(times) : keys).scanCostRows();
   }
 
   /** The changes that more input would make to what {@link #read} gives. Nothing is stored. */

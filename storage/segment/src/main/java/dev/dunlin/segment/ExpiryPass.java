@@ -16,6 +16,9 @@ final class ExpiryPass {
 
   private static final int SAMPLED_BLOCKS_MAX = 32;
 
+  /** Of one block. Most runs are short, and to sort all their times cost more than the pass. */
+  private static final int SAMPLED_ROWS_MAX = 32;
+
   /**
    * The times that a pass covers.
    *
@@ -103,8 +106,11 @@ final class ExpiryPass {
             block -> {
               long[] times = new long[block.rowCount];
               block.copyTimes(column, 0, times.length, times);
-              for (long time : times) {
-                samples.add(new Sample(time, (double) run.info.length() / count / times.length));
+              int stride = Math.ceilDiv(times.length, SAMPLED_ROWS_MAX);
+              double bytes =
+                  (double) run.info.length() / count / Math.ceilDiv(times.length, stride);
+              for (int row = 0; row < times.length; row += stride) {
+                samples.add(new Sample(times[row], bytes));
               }
             });
       }

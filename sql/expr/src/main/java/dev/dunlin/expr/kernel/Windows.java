@@ -10,6 +10,8 @@ import java.math.BigInteger;
 
 /** Windows of one fixed length, one of which starts at the origin. */
 public record Windows(long stride, long origin) {
+  private static final byte OUT_OF_RANGE = Marks.error(Errors.outOfRange(Type.TIMESTAMP));
+
   /** Whether the earliest time there is starts a window, so that no start is out of range. */
   public boolean alwaysInRange() {
     return Timestamps.intoWindow(Timestamps.FIRST, stride, origin) == 0;
@@ -47,7 +49,6 @@ public record Windows(long stride, long origin) {
   public Kernel starts(Expr time) {
     Kernel operand = Kernels.compile(time);
     long first = Timestamps.FIRST + Timestamps.intoWindow(origin, stride, Timestamps.FIRST);
-    byte outOfRange = Marks.error(Errors.outOfRange(Type.TIMESTAMP));
     return rows -> {
       LongColumn column = operand.longs(rows);
       long[] times = column.values();
@@ -57,7 +58,7 @@ public record Windows(long stride, long origin) {
         // Events arrive nearly in order, so most are in the last one's window and need no division.
         if (times[row] < start || Long.compareUnsigned(times[row] - start, stride) >= 0) {
           if (times[row] < first) {
-            result.fail(row, outOfRange);
+            result.fail(row, OUT_OF_RANGE);
             continue;
           }
           start = times[row] - Long.remainderUnsigned(times[row] - first, stride);
