@@ -347,7 +347,7 @@ final class HistoryTest {
     }
   }
 
-  private static Connection connectAs(TestCluster nodes, String user) throws SQLException {
+  static Connection connectAs(TestCluster nodes, String user) throws SQLException {
     return DriverManager.getConnection(nodes.jdbcUrl(0).replace("user=admin", "user=" + user));
   }
 

@@ -78,7 +78,7 @@ final class Definitions {
           new Definition.Create(view(view, binding), view.ifNotExists() != null);
       case CreatePlainViewContext view ->
           view.REPLACE() != null
-              ? new Definition.ReplacePlain(plainView(view, binding))
+              ? Replacement.of(plainView(view, binding), binding)
               : new Definition.Create(plainView(view, binding), false);
       case CreateIndexContext index -> IndexBinder.bind(index, binding);
       case CreateFunctionContext function -> FunctionBinder.create(function, binding);

@@ -107,7 +107,7 @@ final class FunctionBinder {
     var _ = new UserFunctions(binding).tryOut(new SqlFunction(bare));
     Relation.PlainView function = bare.with(name, fields, binding.plainViews().inputs());
     if (node.REPLACE() != null) {
-      return new Definition.ReplacePlain(function);
+      return Replacement.of(function, binding);
     }
     binding
         .catalog()

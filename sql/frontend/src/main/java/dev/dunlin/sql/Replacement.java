@@ -33,7 +33,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Binds CREATE OR REPLACE MATERIALIZED VIEW. A plan rests on the keys and the NULLs of what it
+ * Binds CREATE OR REPLACE under materialized views. A plan rests on the keys and the NULLs of what it
  * reads, so each view over the replaced one is bound again from its text. As a catalog, this shows
  * the new versions so far under the ids of the old.
  */
@@ -44,7 +44,7 @@ final class Replacement implements Catalog {
   private final Catalog before;
   private final Map<RelationId, Relation.View> views = new LinkedHashMap<>();
 
-  /** For a {@link Migration}: its table, and the plain views with other column types. */
+  /** A migrated table and the plain views with other column types, or a replaced plain view. */
   private final Map<RelationId, Relation> shown = new HashMap<>();
 
   Replacement(Binding statement) {
@@ -86,6 +86,28 @@ final class Replacement implements Catalog {
               SqlState.WRONG_OBJECT_TYPE,
               Errors.quote(view.name()) + " is not a materialized view");
     };
+  }
+
+  /** A plan has the queries of its plain views and functions in it, so its text is bound again. */
+  static Definition.ReplacePlain of(Relation.PlainView view, Binding binding) {
+    if (!(binding.catalog().find(view.name()).orElse(null) instanceof Relation.PlainView last) || view.meansTheSameAs(last)) {
+      return new Definition.ReplacePlain(view);
+    }
+    List<Relation.View> readers = Readers.over(last, binding.catalog());
+    Replacement replacement = new Replacement(binding);
+    if (!readers.isEmpty()) {
+      view.checkReplaces(last);
+      replacement.checkIsNotRecursive(view, readers, List.of());
+      replacement.show(view.withId(last.id()));
+      for (Relation.View reader : readers) {
+        try {
+          replacement.bindAgain(reader, rows -> check(reader, last, rows));
+        } catch (SqlException error) {
+          throw error.withContext(reader.kind().words() + " " + Errors.quote(reader.name()));
+        }
+      }
+    }
+    return new Definition.ReplacePlain(view, replacement.newViews());
   }
 
   /** The replace that gave a view's next version, from that version's text. */
@@ -142,12 +164,7 @@ final class Replacement implements Catalog {
 
   private Definition.Replace replace(Relation.View last, Relation.View view) {
     List<Relation.View> replaced = Readers.withAllOver(last, before);
-    List<RelationId> read = Rels.relations(view.query());
-    if (replaced.stream().anyMatch(old -> read.contains(old.id()))
-        || namesAtAnyDepth(view, new HashSet<>()).contains(view.name())) {
-      throw new SqlException(
-          RECURSION, "materialized view " + Errors.quote(view.name()) + " would read itself");
-    }
+    checkIsNotRecursive(view, replaced, Rels.relations(view.query()));
     add(last, view);
     for (Relation.View reader : replaced.subList(1, replaced.size())) {
       bindAgain(reader, rows -> check(reader, last, rows));
@@ -158,6 +175,14 @@ final class Replacement implements Catalog {
       check(plain, last, () -> rowsOf(plain));
     }
     return new Definition.Replace(newViews(), plainReaders.stream().map(Relation::id).toList());
+  }
+
+  private void checkIsNotRecursive(Relation view, List<Relation.View> replaced, List<RelationId> read) {
+    if (replaced.stream().anyMatch(old -> read.contains(old.id()))
+        || namesAtAnyDepth(view, new HashSet<>()).contains(view.name())) {
+      throw new SqlException(
+          RECURSION, view.kind().words() + " " + Errors.quote(view.name()) + " would read itself");
+    }
   }
 
   private Set<String> namesAtAnyDepth(Relation view, Set<String> found) {
@@ -177,10 +202,10 @@ final class Replacement implements Catalog {
       Relation.View view,
       Function<Supplier<DerivedTable>, DerivedTable> checking,
       Binding binding) {
-    Relation.View.Text text = view.text();
     binding.plainViews().define(view.name());
     binding.beginStandingQuery();
     DerivedTable rows = checking.apply(() -> binding.plainViews().bindAgain(view));
+    Relation.View.Text text = view.text().withPlainViews(binding.plainViews().expanded());
     return Definitions.view(
         view.name(), view.fields().stream().map(Field::name).toList(), rows, text, binding);
   }
@@ -194,14 +219,14 @@ final class Replacement implements Catalog {
   }
 
   private static DerivedTable check(
-      Relation reader, Relation.View replaced, Supplier<DerivedTable> binding) {
+      Relation reader, Relation replaced, Supplier<DerivedTable> binding) {
     try {
       return fitting(binding.get(), reader);
     } catch (SqlException error) {
       throw new SqlException(
               SqlState.DEPENDENTS_EXIST,
-              "cannot replace materialized view %s because other objects depend on it"
-                  .formatted(replaced.name()))
+              "cannot replace %s %s because other objects depend on it"
+                  .formatted(replaced.kind().words(), replaced.name()))
           .withDetail(
               "It would break %s %s: %s."
                   .formatted(reader.kind().words(), reader.name(), error.getMessage()));

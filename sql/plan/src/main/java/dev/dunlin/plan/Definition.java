@@ -13,12 +13,18 @@ public sealed interface Definition {
     return switch (this) {
       case Create(Relation.View view, boolean _) -> List.of(view);
       case Replace replace -> replace.views();
+      case ReplacePlain replace -> replace.readers();
       case Migrate(Migration migration) -> migration.dependents().views();
       case Uncommitted uncommitted -> uncommitted.creation().viewsToBuild();
       case Prepare(Batch batch) ->
           batch.steps().stream().flatMap(step -> step.viewsToBuild().stream()).toList();
       default -> List.of();
     };
+  }
+
+  /** Whether it changes another relation together with rebuilt views, as only a commit can. */
+  default boolean needsPreparedCommit() {
+    return (this instanceof Migrate || this instanceof ReplacePlain) && !viewsToBuild().isEmpty();
   }
 
   /** The name of the relation that it creates or replaces. */
@@ -44,8 +50,18 @@ public sealed interface Definition {
    */
   record Replace(List<Relation.View> views, List<RelationId> plainReaders) implements Definition {}
 
-  /** CREATE OR REPLACE VIEW. */
-  record ReplacePlain(Relation.PlainView view) implements Definition {}
+  /**
+   * CREATE OR REPLACE VIEW or FUNCTION. One with readers must be a step of a {@linkplain Prepare
+   * prepared} commit.
+   *
+   * @param readers new versions of the materialized views over it, as in {@link Replace}. They know
+   *     it by the id of the one that it replaces
+   */
+  record ReplacePlain(Relation.PlainView view, List<Relation.View> readers) implements Definition {
+    public ReplacePlain(Relation.PlainView view) {
+      this(view, List.of());
+    }
+  }
 
   /** ALTER TABLE: all of the actions, or none. */
   record Alter(String table, boolean ifExists, List<Alteration> actions) implements Definition {}

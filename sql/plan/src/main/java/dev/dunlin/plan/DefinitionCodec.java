@@ -33,6 +33,7 @@ public final class DefinitionCodec {
   private static final byte CREATE_PLAIN = 10;
   private static final byte REPLACE_PLAIN = 11;
   private static final byte FUNCTION = 124;
+  private static final byte REPLACE_UNDER_VIEWS = 14;
 
   /** No definition has this tag. In a logged command it comes before one, with its time. */
   public static final byte DATED = 125;
@@ -72,12 +73,16 @@ public final class DefinitionCodec {
               .writeList(replace.plainReaders(), RelationId::write);
       case Definition.Create(Relation.PlainView view, boolean _) when hasTraits(view) ->
           writeFunction(view, false, out);
-      case Definition.ReplacePlain(Relation.PlainView view) when hasTraits(view) ->
+      case Definition.ReplacePlain replace when !replace.readers().isEmpty() -> {
+        write(new Definition.ReplacePlain(replace.view()), out.writeByte(REPLACE_UNDER_VIEWS));
+        out.writeList(replace.readers(), DefinitionCodec::writeView);
+      }
+      case Definition.ReplacePlain(Relation.PlainView view, List<Relation.View> _) when hasTraits(view) ->
           writeFunction(view, true, out);
       case Definition.Create(Relation.PlainView view, boolean _) ->
           writePlain(
               view, out.writeByte(view.keepsZone() ? CREATE_PLAIN : CREATE_PLAIN_IN_READERS_ZONE));
-      case Definition.ReplacePlain(Relation.PlainView view) ->
+      case Definition.ReplacePlain(Relation.PlainView view, List<Relation.View> _) ->
           writePlain(
               view,
               out.writeByte(view.keepsZone() ? REPLACE_PLAIN : REPLACE_PLAIN_IN_READERS_ZONE));
@@ -132,6 +137,8 @@ public final class DefinitionCodec {
           new Definition.Replace(
               in.readList(DefinitionCodec::readView), in.readList(RelationId::read));
       case FUNCTION -> readFunction(in);
+      case REPLACE_UNDER_VIEWS ->
+          new Definition.ReplacePlain(((Definition.ReplacePlain) read(in)).view(), in.readList(DefinitionCodec::readView));
       case CREATE_PLAIN, CREATE_PLAIN_IN_READERS_ZONE ->
           new Definition.Create(readPlain(in, tag == CREATE_PLAIN, SqlFunction.Traits.NONE), false);
       case REPLACE_PLAIN, REPLACE_PLAIN_IN_READERS_ZONE ->

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import java.util.Comparator;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
@@ -17,11 +18,26 @@ public final class Readers {
 
   /** A view, and then all that read it at any depth, oldest first. */
   public static List<Relation.View> withAllOver(Relation.View first, Catalog catalog) {
-    Map<RelationId, Relation.View> found = new LinkedHashMap<>(Map.of(first.id(), first));
+    return withAllOver(List.of(first), catalog);
+  }
+
+  /** The materialized views that read a plain view or a function at any depth, oldest first. */
+  public static List<Relation.View> over(Relation.PlainView plain, Catalog catalog) {
+    List<Relation.View> direct =
+        catalog.relations().stream()
+            .flatMap(each -> each instanceof Relation.View view ? Stream.of(view) : Stream.empty())
+            .filter(view -> view.plainViews().contains(plain.id()))
+            .toList();
+    return withAllOver(direct, catalog).stream().sorted(Comparator.comparing(Relation::id)).toList();
+  }
+
+  private static List<Relation.View> withAllOver(List<Relation.View> first, Catalog catalog) {
+    Map<RelationId, Relation.View> found = new LinkedHashMap<>();
+    first.forEach(view -> found.put(view.id(), view));
     // A query version is newer than all that it reads, so one pass is enough.
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View view
-          && view.id().compareTo(first.id()) > 0
+          && first.stream().anyMatch(below -> view.id().compareTo(below.id()) > 0)
           && catalog.scannedBy(view).stream().anyMatch(found::containsKey)) {
         found.put(view.id(), view);
       }

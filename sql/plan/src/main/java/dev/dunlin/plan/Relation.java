@@ -1,5 +1,7 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
@@ -182,6 +184,10 @@ public sealed interface Relation {
         return new Text(sql, zone, others, plainViews, zoneRules, unmasked, index);
       }
 
+      public Text withPlainViews(List<RelationId> others) {
+        return new Text(sql, zone, inputs, others, zoneRules, unmasked, index);
+      }
+
       public Text with(List<UnmaskedRead> reads) {
         return new Text(sql, zone, inputs, plainViews, zoneRules, reads, index);
       }
@@ -222,7 +228,7 @@ public sealed interface Relation {
       return new View(id, name, fields, key, queryVersion, origin, text, query, planVersion, keys);
     }
 
-    View with(String otherName, Text otherText) {
+    public View with(String otherName, Text otherText) {
       return new View(
           id, otherName, fields, key, queryVersion, origin, otherText, query, planVersion, order);
     }
@@ -368,6 +374,30 @@ public sealed interface Relation {
     @Override
     public int queryVersion() {
       return 1;
+    }
+
+    /** Whether a replace of another by this one would change nothing. */
+    public boolean meansTheSameAs(Relation other) {
+      return other instanceof PlainView old && undated().equals(old.undated());
+    }
+
+    private PlainView undated() {
+      return withId(UNASSIGNED)
+          .with(
+              name,
+              fields,
+              inputs.stream()
+                  .map(each -> new Input(each.name(), UNASSIGNED, each.columns(), each.writtenName(), each.writtenColumns(), 0))
+                  .toList());
+    }
+
+    /** Throws unless it may take another's place. As in PostgreSQL, columns may only be appended. */
+    public void checkReplaces(Relation old) {
+      if (old.kind() != kind()) {
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(name));
+      }
+      SqlFunction.of(old)
+          .ifPresentOrElse(new SqlFunction(this)::checkReplaces, () -> Violations.checkKeepsColumns(old.fields(), fields));
     }
 
     public PlainView withId(RelationId number) {

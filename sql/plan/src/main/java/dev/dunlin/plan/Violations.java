@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 
 /** The errors of rows that a table cannot hold, in PostgreSQL's words. */
 public final class Violations {
+  private static final String INVALID_TABLE_DEFINITION = "42P16";
+
   private static final String DROPPED = "a table or view that the statement uses has been dropped";
 
   private Violations() {}
@@ -235,5 +237,26 @@ public final class Violations {
   public static SqlException exists(String relation) {
     return new SqlException(
         SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(relation));
+  }
+
+  static void checkKeepsColumns(List<Field> old, List<Field> fields) {
+    if (fields.size() < old.size()) {
+      throw new SqlException(INVALID_TABLE_DEFINITION, "cannot drop columns from view");
+    }
+    for (int c = 0; c < old.size(); c++) {
+      Field was = old.get(c);
+      Field now = fields.get(c);
+      if (!was.name().equals(now.name())) {
+        throw new SqlException(
+            INVALID_TABLE_DEFINITION,
+            "cannot change name of view column \"%s\" to \"%s\"".formatted(was.name(), now.name()));
+      }
+      if (was.type().kind() != now.type().kind()) {
+        throw new SqlException(
+            INVALID_TABLE_DEFINITION,
+            "cannot change data type of view column \"%s\" from %s to %s"
+                .formatted(was.name(), was.type().sqlName(), now.type().sqlName()));
+      }
+    }
   }
 }

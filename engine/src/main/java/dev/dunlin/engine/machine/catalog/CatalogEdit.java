@@ -155,7 +155,7 @@ final class CatalogEdit {
         catalog = catalog.with(AccessChanges.apply(change, version, seenBy(change)));
       }
       case Definition.ChangeTables change -> changeTables(change);
-      case Definition.ReplacePlain replace -> replace(replace.view());
+      case Definition.ReplacePlain replace -> replace(replace);
       case Definition.Replace replace -> {
         PlainViews.checkAllFit(replace, catalog);
         addViews(ViewChange.of(replace.views(), catalog));
@@ -336,11 +336,23 @@ final class CatalogEdit {
     return true;
   }
 
-  private void replace(Relation.PlainView view) {
+  private void replace(Definition.ReplacePlain replace) {
+    Relation.PlainView view = replace.view();
     builds.checkNameIsFree(view.name(), preparation);
     checkNoInputIsChanging(view);
-    catalog.find(view.name()).ifPresent(replacedPlainViews::add);
+    if (catalog.level().isAtLeast(Level.V9) && replace.readers().isEmpty() && catalog.find(view.name()).filter(view::meansTheSameAs).isPresent()) {
+      // Tools send all definitions at each run, which must not rebuild the views over them.
+      PlainViews.checkInputs(view, catalog);
+      return;
+    }
+    CatalogVersion before = catalog;
     catalog = PlainViews.replace(view, catalog, version);
+    Relation next = catalog.find(view.name()).orElseThrow();
+    ViewChange readers = ViewChange.of(replace, before.reserving(next));
+    before.find(view.name()).ifPresent(old -> {
+      replacedPlainViews.add(old);
+      addViews(readers.renumberingPlain(old.id(), next.id()));
+    });
   }
 
   private void checkNoInputIsChanging(Relation.PlainView view) {

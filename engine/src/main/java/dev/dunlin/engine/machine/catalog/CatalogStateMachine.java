@@ -527,8 +527,8 @@ public final class CatalogStateMachine {
       listener.defined(ticket, version, restore(step, version));
     } else if (definition instanceof Definition.Prepare || definition.viewsToBuild().isEmpty()) {
       edit(ticket, definition, author, version);
-    } else if (definition instanceof Definition.Migrate) {
-      throw SqlException.notSupported("a migration that builds views, outside a prepared commit");
+    } else if (definition.needsPreparedCommit()) {
+      throw SqlException.notSupported("a change under rebuilt views, outside a prepared commit");
     } else {
       build(ticket, definition, author, version);
     }

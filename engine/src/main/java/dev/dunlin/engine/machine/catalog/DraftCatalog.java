@@ -68,9 +68,11 @@ public final class DraftCatalog {
     if (!definition.viewsToBuild().isEmpty()) {
       CatalogVersion numbers = catalog.numberingFrom(firstNumber);
       ViewVetting.check(
-          definition instanceof Definition.Migrate(Migration migration)
-              ? ViewChange.of(migration, numbers)
-              : ViewChange.of(definition.viewsToBuild(), numbers),
+          switch (definition) {
+            case Definition.Migrate(Migration migration) -> ViewChange.of(migration, numbers);
+            case Definition.ReplacePlain replace -> ViewChange.of(replace, numbers);
+            default -> ViewChange.of(definition.viewsToBuild(), numbers);
+          },
           numbers,
           new SharedPlanner().plan());
     }

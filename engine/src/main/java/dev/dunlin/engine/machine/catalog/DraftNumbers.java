@@ -33,8 +33,8 @@ final class DraftNumbers {
           new Definition.Replace(
               replace.views().stream().map(this::real).toList(),
               replace.plainReaders().stream().map(this::real).toList());
-      case Definition.ReplacePlain(Relation.PlainView view) ->
-          new Definition.ReplacePlain(real(view));
+      case Definition.ReplacePlain replace ->
+          new Definition.ReplacePlain(real(replace.view()), replace.readers().stream().map(this::real).toList());
       case Definition.Migrate(Migration migration) ->
           new Definition.Migrate(migration.renumbered(this::real, this::real));
       default -> step;

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.machine.catalog;
 
+import dev.dunlin.plan.Level;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -18,7 +19,6 @@ import java.util.Set;
 
 /** Checks a plain view's definition against the catalog that it is applied to. */
 final class PlainViews {
-  private static final String INVALID_DEFINITION = "42P16";
   private static final String RECURSION = "42P17";
 
   private PlainViews() {}
@@ -31,15 +31,10 @@ final class PlainViews {
     Optional<Relation> old = catalog.find(view.name());
     checkInputs(view, catalog);
     if (old.isPresent()) {
-      if (old.get().kind() != view.kind()) {
-        throw new SqlException(
-            SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(view.name()));
+      view.checkReplaces(old.get());
+      if (!catalog.level().isAtLeast(Level.V9)) {
+        checkNotMaterialized(old.get(), catalog);
       }
-      SqlFunction.of(old.get())
-          .ifPresentOrElse(
-              new SqlFunction(view)::checkReplaces,
-              () -> checkColumns(old.get().fields(), view.fields()));
-      checkNotMaterialized(old.get(), catalog);
     }
     return catalog.without(old.stream().toList()).with(catalog.numbered(view), version);
   }
@@ -70,36 +65,10 @@ final class PlainViews {
     }
   }
 
-  /** As in PostgreSQL, columns may only be added at the end. */
-  private static void checkColumns(List<Field> old, List<Field> fields) {
-    if (fields.size() < old.size()) {
-      throw new SqlException(INVALID_DEFINITION, "cannot drop columns from view");
-    }
-    for (int c = 0; c < old.size(); c++) {
-      Field was = old.get(c);
-      Field now = fields.get(c);
-      if (!was.name().equals(now.name())) {
-        throw new SqlException(
-            INVALID_DEFINITION,
-            "cannot change name of view column \"%s\" to \"%s\"".formatted(was.name(), now.name()));
-      }
-      if (was.type().kind() != now.type().kind()) {
-        throw new SqlException(
-            INVALID_DEFINITION,
-            "cannot change data type of view column \"%s\" from %s to %s"
-                .formatted(was.name(), was.type().sqlName(), now.type().sqlName()));
-      }
-    }
-  }
-
   private static void checkNotMaterialized(Relation old, CatalogVersion catalog) {
     for (Relation relation : catalog.relations()) {
       if (relation instanceof Relation.View reader && reader.plainViews().contains(old.id())) {
-        throw SqlException.notSupported(
-                "replacing " + old.kind().withArticle() + " that a materialized view reads")
-            .withDetail(
-                "Materialized view %s reads %s. Create the new %s under another name, and replace %s to read that."
-                    .formatted(reader.name(), old.name(), old.kind().words(), reader.name()));
+        throw SqlException.notSupported("before level 9, a replace under " + reader.name());
       }
     }
   }

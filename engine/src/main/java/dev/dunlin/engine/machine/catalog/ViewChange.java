@@ -1,5 +1,6 @@
 package dev.dunlin.engine.machine.catalog;
 
+import dev.dunlin.plan.Definition;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
@@ -58,6 +59,36 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
         bound,
         bound.stream().map(view -> (Relation.View) catalog.require(view.id())).toList(),
         catalog);
+  }
+
+  /** The new versions over a replaced plain view, checked against a catalog with the old one. */
+  static ViewChange of(Definition.ReplacePlain replace, CatalogVersion catalog) {
+    List<Relation.View> bound = replace.readers();
+    List<Relation.View> replaced =
+        catalog.find(replace.view().name()).orElse(null) instanceof Relation.PlainView old
+            ? Readers.over(old, catalog)
+            : List.of();
+    if (!ids(replaced).equals(ids(bound))
+        || !bound.stream()
+            .allMatch(view ->
+                MigrationRules.hasLiveNames(view, catalog)
+                    && view.plainViews().stream().map(catalog::find).allMatch(Optional::isPresent))) {
+      throw Violations.replaced(replace.view().name());
+    }
+    bound.forEach(view -> QuotedCalls.checkSawAllColumns(view, catalog));
+    return numbered(bound, replaced, catalog);
+  }
+
+  /** The same, once a plain view that they have inlined has another id. */
+  ViewChange renumberingPlain(RelationId old, RelationId next) {
+    return new ViewChange(
+        views.stream()
+            .map(view ->
+                view.with(
+                    view.name(),
+                    view.text().withPlainViews(view.plainViews().stream().map(id -> id.equals(old) ? next : id).toList())))
+            .toList(),
+        replaced);
   }
 
   /**

@@ -33,8 +33,10 @@ class PlainViewsTest {
           .containsExactly("3");
       assertThat(stateOf(one, "INSERT INTO large VALUES (9, 9, 9)")).isEqualTo("42809");
       assertThat(stateOf(one, "SUBSCRIBE large")).isEqualTo("42809");
-      assertThat(stateOf(one, "CREATE OR REPLACE VIEW large (id, place) AS TABLE sales"))
-          .isEqualTo("0A000");
+      run(one, "CREATE OR REPLACE VIEW large (id, place) AS TABLE sales");
+      assertThat(rows(other, "TABLE busy")).containsExactly("8|31");
+      run(one, "UPDATE sales SET amount = 10, shop = 8 WHERE id = 3");
+      assertThat(rows(other, "TABLE busy")).containsExactly("8|41");
     }
   }
 

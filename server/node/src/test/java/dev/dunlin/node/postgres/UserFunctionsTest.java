@@ -92,9 +92,7 @@ class UserFunctionsTest {
         DROP FUNCTION rate_on
         DROP TABLE rates
         """);
-    assertThat(
-            stateOf(dunlin, "CREATE OR REPLACE FUNCTION rate_on(d int) RETURNS numeric RETURN 1"))
-        .isEqualTo("0A000");
+    both("CREATE OR REPLACE FUNCTION rate_on(d int) RETURNS numeric RETURN 1\nTABLE usd");
     assertThat(stateOf(dunlin, "CREATE TABLE checked (n INT CHECK (rate_of(n) > 0))"))
         .isEqualTo("0A000");
     assertThat(stateOf(dunlin, "ALTER TABLE pay ADD n INT DEFAULT rate_of(1)")).isEqualTo("0A000");

@@ -149,7 +149,7 @@ public final class PendingDefinitions {
   private static Stream<RelationId> inputsOf(Definition definition) {
     return switch (definition) {
       case Definition.Create(Relation.PlainView view, boolean _) -> idsOf(view.inputs());
-      case Definition.ReplacePlain(Relation.PlainView view) -> idsOf(view.inputs());
+      case Definition.ReplacePlain replace -> idsOf(replace.view().inputs());
       default ->
           definition.viewsToBuild().stream()
               .limit(1)
@@ -278,8 +278,8 @@ public final class PendingDefinitions {
   public Set<String> replacedViews() {
     Set<String> names = new HashSet<>();
     for (Step step : steps) {
-      if (step.definition() instanceof Definition.Replace replace) {
-        replace.views().forEach(view -> names.add(view.name()));
+      if (step.definition() instanceof Definition.Replace || step.definition() instanceof Definition.ReplacePlain) {
+        step.definition().viewsToBuild().forEach(view -> names.add(view.name()));
       } else if (step.definition() instanceof Definition.Migrate migrate
           && migrate.migration().newName().isPresent()
           && names.remove(migrate.migration().name())) {

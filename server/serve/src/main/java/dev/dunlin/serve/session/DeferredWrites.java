@@ -191,10 +191,8 @@ final class DeferredWrites {
       if (hasName && !isNamed()) {
         commit();
       }
-      // Only a prepared commit can switch a table and its rebuilt views in one version.
       boolean needsCommit =
-          statement instanceof Statement.Define(Definition.Migrate migrate)
-              && !migrate.viewsToBuild().isEmpty();
+          statement instanceof Statement.Define(Definition definition) && definition.needsPreparedCommit();
       // Only a commit checks that what it drops is as it was read.
       boolean mayNeedGuard = statement instanceof Statement.Define && !hasName && reads.isAnyUsed();
       decide(session.isLast(statement) && !needsCommit && !mayNeedGuard);
