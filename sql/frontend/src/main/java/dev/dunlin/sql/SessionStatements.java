@@ -135,6 +135,8 @@ final class SessionStatements {
     String name;
     if (node.name() != null) {
       name = Names.dotted(node.name()).toLowerCase(Locale.ROOT);
+    } else if (node.ROLE() != null) {
+      name = "role";
     } else if (node.ZONE() != null) {
       name = "timezone";
     } else {

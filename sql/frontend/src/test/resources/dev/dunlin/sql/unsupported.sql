@@ -12,7 +12,6 @@ UPDATE a SET x = b.x FROM b RETURNING * -- RETURNING a column of FROM
 TRUNCATE a, b -- TRUNCATE of several tables
 LOCK TABLE a -- LOCK
 COMMIT AND CHAIN -- AND CHAIN
-SET ROLE admin -- SET ROLE
 PREPARE TRANSACTION 'p' -- PREPARE TRANSACTION
 CREATE TABLE d () -- a table with no columns
 CREATE TABLE d (id NUMERIC PRIMARY KEY) -- primary key of type numeric with no scale

@@ -161,6 +161,7 @@ final class Runner {
       }
       session.portals().clear();
       session.statements().clear();
+      session.locks().unlockAll();
       settings.resetAll();
     }
     return Result.done("DISCARD " + what);

@@ -40,6 +40,7 @@ public final class Session implements AutoCloseable {
   private final Settings settings = new Settings();
   private final Versions versions = new Versions();
   private final PooledName pooledName = new PooledName(this);
+  private final AdvisoryLocks locks = new AdvisoryLocks(this);
   private final DeferredWrites deferred;
   private final Transaction transaction;
   private final Registry<Prepared> statements;
@@ -147,12 +148,13 @@ public final class Session implements AutoCloseable {
     backend.flush();
   }
 
-  /** Ends the connection of a user who has been shut out. */
+  /** Ends the connection of a user who has been shut out, or has lost a lock. */
   public void checkLogin() throws FatalException {
     Optional<SqlException> ended = principal.whyEnded();
     if (ended.isPresent()) {
       throw new FatalException(ended.get());
     }
+    locks.checkNoneIsLost();
   }
 
   /** Starts on the client's next request. A cancel that came while we were idle has no effect. */
@@ -266,6 +268,8 @@ public final class Session implements AutoCloseable {
   public void close() {
     database.localSessions().remove(processId, activity);
     deferred.discard();
+    locks.endTransaction();
+    locks.unlockAll();
     constants.close();
     portals.clear();
     statements.clear();
@@ -313,6 +317,7 @@ public final class Session implements AutoCloseable {
       versions.setWriteId(Optional.empty());
     }
     transaction.end(committed);
+    locks.endTransaction();
     portals.removeIf(portal -> !portal.endTransaction(committed));
   }
 
@@ -439,6 +444,10 @@ public final class Session implements AutoCloseable {
 
   Versions versions() {
     return versions;
+  }
+
+  AdvisoryLocks locks() {
+    return locks;
   }
 
   PooledName pooledName() {

@@ -479,7 +479,8 @@ final class SessionContext implements BindContext, Catalog {
                 session.statements().names(),
                 session.portals().names(),
                 this,
-                new SettingStatements(session)::set),
+                new SettingStatements(session)::set,
+ session.locks()),
         new Backends(
             session.principal(),
             toCancel -> Waiter.outcome(session.database().sessions(toCancel))));

@@ -50,6 +50,12 @@ record SettingStatements(Session session) {
       case "write_id" -> changeName(value);
       case "datestyle" ->
           session.settings().set(Setting.DATE_STYLE, session.pooledName().receive(value), local);
+      case "role" -> {
+        // Flyway names the session's own user, in case a migration has changed the role.
+        if (!List.of("none", session.principal().name()).contains(value.orElse("none"))) {
+          throw SqlException.notSupported("SET ROLE to another user");
+        }
+      }
       case "last_version" -> throw Setting.cannotChange(name);
       case "transaction_read_only" -> {
         // As in PostgreSQL, its default is off, whatever default_transaction_read_only says.

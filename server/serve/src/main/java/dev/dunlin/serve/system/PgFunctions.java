@@ -50,7 +50,7 @@ record PgFunctions(PostgresCatalog of) {
                       .orElse(true)));
     }
     Optional<Routine> other =
-        new PgPrivileges(of).find(name).or(() -> new DumpedFunctions(of).find(name));
+        new PgPrivileges(of).find(name).or(() -> new DumpedFunctions(of).find(name)).or(() -> new LockFunctions(of.session().locks()).find(name));
     if (other.isPresent()) {
       return other;
     }
@@ -116,8 +116,6 @@ record PgFunctions(PostgresCatalog of) {
           case "pg_get_indexdef" -> strict(Sort.TEXT, this::indexDefinition);
           case "pg_relation_is_publishable", "pg_is_other_temp_schema" ->
               unary(Sort.BOOLEAN, _ -> false);
-          // Pools call it to clean a session, which can hold no such lock.
-          case "pg_advisory_unlock_all" -> strict(Sort.TEXT, _ -> "");
           case "current_schemas" ->
               unary(
                   Sort.TEXT.array(),

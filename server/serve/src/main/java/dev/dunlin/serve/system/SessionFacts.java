@@ -11,7 +11,19 @@ public record SessionFacts(
     List<String> preparedStatements,
     List<String> cursors,
     BindContext names,
-    Setter setter) {
+    Setter setter,
+    Locks locks) {
+  /** The session's advisory locks. */
+  public interface Locks {
+    /** Says whether it has the lock now. */
+    boolean lock(String key, boolean forTransaction, boolean waits);
+
+    /** Says whether it had it. */
+    boolean unlock(String key);
+
+    void unlockAll();
+  }
+
   /** What {@code set_config} does. */
   public interface Setter {
     void set(String name, Optional<String> value, boolean isLocal);

@@ -201,7 +201,7 @@ session
   : SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes                # setTransaction
   | SET (SESSION | LOCAL)?
     ( name (TO | '=') optionValue (',' optionValue)*
-    | (TIME ZONE | NAMES | SCHEMA) optionValue
+    | (TIME ZONE | NAMES | SCHEMA | ROLE) optionValue
     | TIME ZONE INTERVAL string (HOUR TO MINUTE)?
     )                                                                             # set
   | (SHOW | RESET) (ALL | TIME ZONE | TRANSACTION ISOLATION LEVEL | name)         # showOrReset

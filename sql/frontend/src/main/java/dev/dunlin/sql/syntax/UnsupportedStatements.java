@@ -34,7 +34,6 @@ public final class UnsupportedStatements {
 
   private static final Set<String> PAIRS =
       Set.of(
-          "SET ROLE",
           "SET CONSTRAINTS",
           "PREPARE TRANSACTION",
           "COMMIT PREPARED",
