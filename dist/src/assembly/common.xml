@@ -26,10 +26,14 @@
         <include>examples/**</include>
         <include>client/python/pyproject.toml</include>
         <include>client/python/src/dunlin/*</include>
+        <include>integrations/**</include>
       </includes>
       <excludes>
         <exclude>examples/pom.xml</exclude>
         <exclude>examples/target/**</exclude>
+        <exclude>examples/dbt/target/**</exclude>
+        <exclude>examples/dbt/logs/**</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
   </fileSets>

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class DriversTest {
   @RegisterExtension static final SqlCluster CLUSTER = SqlCluster.secured();
 
-  private static final Path ROOT = Path.of("../..").toAbsolutePath();
+  static final Path ROOT = Path.of("../..").toAbsolutePath();
 
   @Test
   void psycopgAndSqlAlchemy() throws Exception {
@@ -63,7 +63,7 @@ class DriversTest {
     return installed(".python-tools/bin/python3", "python3");
   }
 
-  private static String installed(String path, String onPath) {
+  static String installed(String path, String onPath) {
     Path program = ROOT.resolve(".build").resolve(path);
     return Files.exists(program) ? program.toString() : onPath;
   }
