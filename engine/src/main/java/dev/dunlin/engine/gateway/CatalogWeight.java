@@ -50,8 +50,7 @@ final class CatalogWeight {
           : batch.steps().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Prepare(Definition.Batch batch)) {
       return batch.steps().stream().mapToLong(CatalogWeight::of).sum();
-    } else if (definition instanceof Definition.Replace
-        || definition.needsPreparedCommit()) {
+    } else if (definition instanceof Definition.Replace || definition.needsPreparedCommit()) {
       return definition.viewsToBuild().stream().mapToLong(CatalogWeight::of).sum();
     } else if (definition instanceof Definition.Restore(RestoreStep.Begin begin)) {
       return begin.catalog().relations().stream().mapToLong(CatalogWeight::of).sum();

@@ -42,7 +42,8 @@ final class ReplacedUnderRulesTest {
       CREATE VIEW charged AS SELECT id, fee(n) AS fee FROM ok;
       CREATE MATERIALIZED VIEW a AS SELECT * FROM ok;
       CREATE MATERIALIZED VIEW b AS SELECT sum(fee) AS fees FROM charged;
-      CREATE MATERIALIZED VIEW c AS SELECT (SELECT count(*) FROM a), fees FROM b""";
+      CREATE MATERIALIZED VIEW c AS SELECT (SELECT count(*) FROM a), fees FROM b\
+      """;
 
   private static final String FEE = "CREATE OR REPLACE FUNCTION fee(n INT) RETURNS INT RETURN ";
 
@@ -174,7 +175,8 @@ final class ReplacedUnderRulesTest {
   void anOwnerCannotChangeTheRulesOfOthers() throws Exception {
     try (Connection connection = cluster.connect(0);
         Statement sql = begin(connection)) {
-      sql.execute("CREATE USER ann; GRANT CREATE ON SCHEMA public TO ann; GRANT SELECT ON ok TO ann");
+      sql.execute(
+          "CREATE USER ann; GRANT CREATE ON SCHEMA public TO ann; GRANT SELECT ON ok TO ann");
       try (Connection ann = HistoryTest.connectAs(cluster, "ann");
           Statement hers = ann.createStatement()) {
         hers.execute("CREATE FUNCTION score(n INT) RETURNS INT RETURN n");
@@ -182,7 +184,10 @@ final class ReplacedUnderRulesTest {
         hers.execute("CREATE OR REPLACE FUNCTION score(n INT) RETURNS INT RETURN -n");
         assertSoon(hers, "TABLE own", "-50");
         sql.execute("CREATE MATERIALIZED VIEW secret AS SELECT score(n) FROM pay");
-        assertFails(hers, "CREATE OR REPLACE FUNCTION score(n INT) RETURNS INT RETURN 1 / (n - 10)", "42501");
+        assertFails(
+            hers,
+            "CREATE OR REPLACE FUNCTION score(n INT) RETURNS INT RETURN 1 / (n - 10)",
+            "42501");
       }
     }
   }

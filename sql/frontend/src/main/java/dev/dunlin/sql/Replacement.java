@@ -33,9 +33,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Binds CREATE OR REPLACE under materialized views. A plan rests on the keys and the NULLs of what it
- * reads, so each view over the replaced one is bound again from its text. As a catalog, this shows
- * the new versions so far under the ids of the old.
+ * Binds CREATE OR REPLACE under materialized views. A plan rests on the keys and the NULLs of what
+ * it reads, so each view over the replaced one is bound again from its text. As a catalog, this
+ * shows the new versions so far under the ids of the old.
  */
 final class Replacement implements Catalog {
   private static final String RECURSION = "42P17";
@@ -90,7 +90,8 @@ final class Replacement implements Catalog {
 
   /** A plan has the queries of its plain views and functions in it, so its text is bound again. */
   static Definition.ReplacePlain of(Relation.PlainView view, Binding binding) {
-    if (!(binding.catalog().find(view.name()).orElse(null) instanceof Relation.PlainView last) || view.meansTheSameAs(last)) {
+    if (!(binding.catalog().find(view.name()).orElse(null) instanceof Relation.PlainView last)
+        || view.meansTheSameAs(last)) {
       return new Definition.ReplacePlain(view);
     }
     List<Relation.View> readers = Readers.over(last, binding.catalog());
@@ -177,7 +178,8 @@ final class Replacement implements Catalog {
     return new Definition.Replace(newViews(), plainReaders.stream().map(Relation::id).toList());
   }
 
-  private void checkIsNotRecursive(Relation view, List<Relation.View> replaced, List<RelationId> read) {
+  private void checkIsNotRecursive(
+      Relation view, List<Relation.View> replaced, List<RelationId> read) {
     if (replaced.stream().anyMatch(old -> read.contains(old.id()))
         || namesAtAnyDepth(view, new HashSet<>()).contains(view.name())) {
       throw new SqlException(

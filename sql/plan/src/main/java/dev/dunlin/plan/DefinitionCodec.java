@@ -77,7 +77,8 @@ public final class DefinitionCodec {
         write(new Definition.ReplacePlain(replace.view()), out.writeByte(REPLACE_UNDER_VIEWS));
         out.writeList(replace.readers(), DefinitionCodec::writeView);
       }
-      case Definition.ReplacePlain(Relation.PlainView view, List<Relation.View> _) when hasTraits(view) ->
+      case Definition.ReplacePlain(Relation.PlainView view, List<Relation.View> _)
+          when hasTraits(view) ->
           writeFunction(view, true, out);
       case Definition.Create(Relation.PlainView view, boolean _) ->
           writePlain(
@@ -138,7 +139,8 @@ public final class DefinitionCodec {
               in.readList(DefinitionCodec::readView), in.readList(RelationId::read));
       case FUNCTION -> readFunction(in);
       case REPLACE_UNDER_VIEWS ->
-          new Definition.ReplacePlain(((Definition.ReplacePlain) read(in)).view(), in.readList(DefinitionCodec::readView));
+          new Definition.ReplacePlain(
+              ((Definition.ReplacePlain) read(in)).view(), in.readList(DefinitionCodec::readView));
       case CREATE_PLAIN, CREATE_PLAIN_IN_READERS_ZONE ->
           new Definition.Create(readPlain(in, tag == CREATE_PLAIN, SqlFunction.Traits.NONE), false);
       case REPLACE_PLAIN, REPLACE_PLAIN_IN_READERS_ZONE ->

@@ -1,9 +1,9 @@
 package dev.dunlin.plan;
 
-import java.util.Comparator;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +28,9 @@ public final class Readers {
             .flatMap(each -> each instanceof Relation.View view ? Stream.of(view) : Stream.empty())
             .filter(view -> view.plainViews().contains(plain.id()))
             .toList();
-    return withAllOver(direct, catalog).stream().sorted(Comparator.comparing(Relation::id)).toList();
+    return withAllOver(direct, catalog).stream()
+        .sorted(Comparator.comparing(Relation::id))
+        .toList();
   }
 
   private static List<Relation.View> withAllOver(List<Relation.View> first, Catalog catalog) {

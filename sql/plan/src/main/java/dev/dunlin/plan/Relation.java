@@ -1,9 +1,9 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import java.time.ZoneId;
@@ -387,17 +387,28 @@ public sealed interface Relation {
               name,
               fields,
               inputs.stream()
-                  .map(each -> new Input(each.name(), UNASSIGNED, each.columns(), each.writtenName(), each.writtenColumns(), 0))
+                  .map(each ->
+                      new Input(
+                          each.name(),
+                          UNASSIGNED,
+                          each.columns(),
+                          each.writtenName(),
+                          each.writtenColumns(),
+                          0))
                   .toList());
     }
 
-    /** Throws unless it may take another's place. As in PostgreSQL, columns may only be appended. */
+    /**
+     * Throws unless it may take another's place. As in PostgreSQL, columns may only be appended.
+     */
     public void checkReplaces(Relation old) {
       if (old.kind() != kind()) {
         throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view".formatted(name));
       }
       SqlFunction.of(old)
-          .ifPresentOrElse(new SqlFunction(this)::checkReplaces, () -> Violations.checkKeepsColumns(old.fields(), fields));
+          .ifPresentOrElse(
+              new SqlFunction(this)::checkReplaces,
+              () -> Violations.checkKeepsColumns(old.fields(), fields));
     }
 
     public PlainView withId(RelationId number) {

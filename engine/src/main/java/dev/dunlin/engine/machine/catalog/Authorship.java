@@ -51,10 +51,15 @@ public final class Authorship {
         permissions.checkMayCreate(definition.definedName().orElseThrow());
         if (definition instanceof Definition.ReplacePlain replace) {
           // Its body gets their values, of which a refused replace would tell.
-          replace.readers().forEach(reader -> {
-            permissions.checkOwnsDependent(reader.name());
-            catalog.find(reader.id()).filter(live -> live.kind() != Relation.Kind.INDEX).ifPresent(live -> permissions.check(Privilege.SELECT, live));
-          });
+          replace
+              .readers()
+              .forEach(reader -> {
+                permissions.checkOwnsDependent(reader.name());
+                catalog
+                    .find(reader.id())
+                    .filter(live -> live.kind() != Relation.Kind.INDEX)
+                    .ifPresent(live -> permissions.check(Privilege.SELECT, live));
+              });
         }
         definition
             .definedName()

@@ -340,7 +340,9 @@ final class CatalogEdit {
     Relation.PlainView view = replace.view();
     builds.checkNameIsFree(view.name(), preparation);
     checkNoInputIsChanging(view);
-    if (catalog.level().isAtLeast(Level.V9) && replace.readers().isEmpty() && catalog.find(view.name()).filter(view::meansTheSameAs).isPresent()) {
+    if (catalog.level().isAtLeast(Level.V9)
+        && replace.readers().isEmpty()
+        && catalog.find(view.name()).filter(view::meansTheSameAs).isPresent()) {
       // Tools send all definitions at each run, which must not rebuild the views over them.
       PlainViews.checkInputs(view, catalog);
       return;
@@ -349,10 +351,12 @@ final class CatalogEdit {
     catalog = PlainViews.replace(view, catalog, version);
     Relation next = catalog.find(view.name()).orElseThrow();
     ViewChange readers = ViewChange.of(replace, before.reserving(next));
-    before.find(view.name()).ifPresent(old -> {
-      replacedPlainViews.add(old);
-      addViews(readers.renumberingPlain(old.id(), next.id()));
-    });
+    before
+        .find(view.name())
+        .ifPresent(old -> {
+          replacedPlainViews.add(old);
+          addViews(readers.renumberingPlain(old.id(), next.id()));
+        });
   }
 
   private void checkNoInputIsChanging(Relation.PlainView view) {

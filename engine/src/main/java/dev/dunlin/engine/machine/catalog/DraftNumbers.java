@@ -34,7 +34,8 @@ final class DraftNumbers {
               replace.views().stream().map(this::real).toList(),
               replace.plainReaders().stream().map(this::real).toList());
       case Definition.ReplacePlain replace ->
-          new Definition.ReplacePlain(real(replace.view()), replace.readers().stream().map(this::real).toList());
+          new Definition.ReplacePlain(
+              real(replace.view()), replace.readers().stream().map(this::real).toList());
       case Definition.Migrate(Migration migration) ->
           new Definition.Migrate(migration.renumbered(this::real, this::real));
       default -> step;

@@ -1,19 +1,15 @@
 package dev.dunlin.engine.machine.catalog;
 
-import dev.dunlin.plan.Level;
-import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.SqlFunction;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 

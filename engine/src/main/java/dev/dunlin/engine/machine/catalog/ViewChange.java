@@ -1,10 +1,10 @@
 package dev.dunlin.engine.machine.catalog;
 
-import dev.dunlin.plan.Definition;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.operators.Faults;
+import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Readers;
@@ -72,7 +72,9 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
         || !bound.stream()
             .allMatch(view ->
                 MigrationRules.hasLiveNames(view, catalog)
-                    && view.plainViews().stream().map(catalog::find).allMatch(Optional::isPresent))) {
+                    && view.plainViews().stream()
+                        .map(catalog::find)
+                        .allMatch(Optional::isPresent))) {
       throw Violations.replaced(replace.view().name());
     }
     bound.forEach(view -> QuotedCalls.checkSawAllColumns(view, catalog));
@@ -86,7 +88,11 @@ public record ViewChange(List<Relation.View> views, List<Relation.View> replaced
             .map(view ->
                 view.with(
                     view.name(),
-                    view.text().withPlainViews(view.plainViews().stream().map(id -> id.equals(old) ? next : id).toList())))
+                    view.text()
+                        .withPlainViews(
+                            view.plainViews().stream()
+                                .map(id -> id.equals(old) ? next : id)
+                                .toList())))
             .toList(),
         replaced);
   }

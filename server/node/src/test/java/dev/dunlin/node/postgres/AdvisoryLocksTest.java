@@ -129,7 +129,8 @@ class AdvisoryLocksTest {
     String rules =
         """
         CREATE OR REPLACE VIEW large AS SELECT n FROM pay WHERE n > #;
-        CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT count(*) FROM large;""";
+        CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT count(*) FROM large;\
+        """;
     Files.writeString(scripts.resolve("R__rules.sql"), rules.replace("#", "10"));
     String guide = Files.readString(Path.of("../../docs/guides/migrations.md"));
     int table = guide.indexOf("CREATE TABLE flyway_schema_history");
@@ -137,7 +138,9 @@ class AdvisoryLocksTest {
       run(sql, guide.substring(table, guide.indexOf(';', table)));
       List<CompletableFuture<Integer>> runs =
           IntStream.range(0, 3)
-              .mapToObj(node -> CompletableFuture.supplyAsync(() -> migrate(node, scripts), Thread::startVirtualThread))
+              .mapToObj(node ->
+                  CompletableFuture.supplyAsync(
+                      () -> migrate(node, scripts), Thread::startVirtualThread))
               .toList();
       assertThat(runs.stream().mapToInt(CompletableFuture::join).sum()).isEqualTo(4);
       assertThat(rows(sql, "TABLE alerts")).containsExactly("1");

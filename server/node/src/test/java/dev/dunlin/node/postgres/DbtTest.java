@@ -21,7 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DbtTest {
   @RegisterExtension static final SqlCluster CLUSTER = SqlCluster.secured();
 
-  private static final String VERSIONS = "SELECT name, query_version FROM dunlin.queries ORDER BY 1";
+  private static final String VERSIONS =
+      "SELECT name, query_version FROM dunlin.queries ORDER BY 1";
 
   @TempDir Path project;
 
@@ -62,27 +63,46 @@ class DbtTest {
 
         run(sql, "ALTER TABLE pay ADD channel TEXT");
         edit("models/staging/approved.sql", "= 'approved'", "<> 'declined'");
-        dbt(0, "build", "--full-refresh", "--select", "approved", "risky_mcc", "large_payment", "report");
+        dbt(
+            0,
+            "build",
+            "--full-refresh",
+            "--select",
+            "approved",
+            "risky_mcc",
+            "large_payment",
+            "report");
         assertThat(rows(sql, "SELECT count(channel) FROM risk.approved")).containsExactly("0");
         assertThat(changes(pager, sql)).containsExactly("insert large_payment|3");
 
         deployed = rows(sql, VERSIONS);
-        edit("models/rules/large_payment.sql", "SELECT", "{{ config(materialized='view') }} SELECT");
+        edit(
+            "models/rules/large_payment.sql", "SELECT", "{{ config(materialized='view') }} SELECT");
         edit("models/rules/card_spend_1h.sql", "SELECT card", "SELECT card AS other");
         edit("seeds/risky_mcc.csv", "weight", "factor");
-        String failures = dbt(1, "build", "--full-refresh", "--select", "large_payment", "card_spend_1h", "risky_mcc");
+        String failures =
+            dbt(
+                1,
+                "build",
+                "--full-refresh",
+                "--select",
+                "large_payment",
+                "card_spend_1h",
+                "risky_mcc");
         assertThat(failures).contains("ERROR=3", "2BP01");
         assertThat(rows(sql, VERSIONS)).isEqualTo(deployed);
         assertThat(changes(pager, sql)).isEmpty();
       }
       assertThat(rows(sql, "SELECT * FROM dunlin.grants ORDER BY 1")).isEqualTo(grants);
-      assertThat(rows(sql, "SELECT op FROM risk.alert_history WHERE cause <> 'snapshot' ORDER BY 1"))
+      assertThat(
+              rows(sql, "SELECT op FROM risk.alert_history WHERE cause <> 'snapshot' ORDER BY 1"))
           .containsExactly("delete", "insert", "insert");
     }
     dbt(0, "docs", "generate", "--no-compile");
     assertThat(project.resolve("target/catalog.json"))
         .content()
-        .contains("MATERIALIZED VIEW", "It's what the pager follows", "The rule's name", "numeric(12,2)");
+        .contains(
+            "MATERIALIZED VIEW", "It's what the pager follows", "The rule's name", "numeric(12,2)");
   }
 
   private static List<String> changes(Follower pager, Connection sql) throws Exception {
@@ -110,8 +130,13 @@ class DbtTest {
         Lists.concat(List.of(DriversTest.installed(".dbt/bin/dbt", "dbt")), List.of(arguments));
     Path log = project.resolve("output.txt");
     ProcessBuilder builder =
-        CLUSTER.client(command.toArray(String[]::new)).directory(project.toFile()).redirectOutput(log.toFile());
-    builder.environment().put("PYTHONPATH", DriversTest.ROOT.resolve("integrations/dbt").toString());
+        CLUSTER
+            .client(command.toArray(String[]::new))
+            .directory(project.toFile())
+            .redirectOutput(log.toFile());
+    builder
+        .environment()
+        .put("PYTHONPATH", DriversTest.ROOT.resolve("integrations/dbt").toString());
     builder.environment().put("PYTHONDONTWRITEBYTECODE", "1");
     Process process = builder.start();
     try {

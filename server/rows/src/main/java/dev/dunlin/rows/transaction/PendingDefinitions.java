@@ -278,7 +278,8 @@ public final class PendingDefinitions {
   public Set<String> replacedViews() {
     Set<String> names = new HashSet<>();
     for (Step step : steps) {
-      if (step.definition() instanceof Definition.Replace || step.definition() instanceof Definition.ReplacePlain) {
+      if (step.definition() instanceof Definition.Replace
+          || step.definition() instanceof Definition.ReplacePlain) {
         step.definition().viewsToBuild().forEach(view -> names.add(view.name()));
       } else if (step.definition() instanceof Definition.Migrate migrate
           && migrate.migration().newName().isPresent()

@@ -1,8 +1,7 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.access.Schemas;
-import dev.dunlin.rows.wire.FatalException;
 import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -13,7 +12,9 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.access.User;
+import dev.dunlin.rows.wire.FatalException;
 import dev.dunlin.serve.system.SessionFacts;
 import java.io.IOException;
 import java.time.ZoneOffset;
@@ -24,8 +25,8 @@ import java.util.Map;
 /**
  * A session's advisory locks, by which migration programs take turns. A lock is an {@linkplain
  * Definition.Uncommitted uncommitted} plain view that is named after its key, and is never
- * committed. So the catalog gives it to one session at a time, shows it to nobody, and takes it back
- * once that session or its node has gone.
+ * committed. So the catalog gives it to one session at a time, shows it to nobody, and takes it
+ * back once that session or its node has gone.
  */
 final class AdvisoryLocks implements SessionFacts.Locks {
   private static final int LOCKS_MAX = 64;
@@ -75,7 +76,8 @@ final class AdvisoryLocks implements SessionFacts.Locks {
     User user = session.principal().user();
     if (!user.has(Power.CREATE_VIEWS)
         && catalog.access().schemas().byName().keySet().stream()
-            .noneMatch(schema -> new Permissions(user, catalog).mayCreate(Schemas.fullName(schema, key)))) {
+            .noneMatch(schema ->
+                new Permissions(user, catalog).mayCreate(Schemas.fullName(schema, key)))) {
       throw Permissions.denied("to take an advisory lock")
           .withDetail("A lock is a change of the catalog, so it takes CREATE on some schema.");
     }
@@ -146,7 +148,9 @@ final class AdvisoryLocks implements SessionFacts.Locks {
    */
   void checkNoneIsLost() throws FatalException {
     try {
-      if (byKey.isEmpty() || areAllIn(session.database().catalog()) || areAllIn(Catalogs.confirmed(session.database()))) {
+      if (byKey.isEmpty()
+          || areAllIn(session.database().catalog())
+          || areAllIn(Catalogs.confirmed(session.database()))) {
         return;
       }
     } catch (SqlException _) {
@@ -154,13 +158,15 @@ final class AdvisoryLocks implements SessionFacts.Locks {
     }
     throw new FatalException(
         new SqlException(
-            SqlState.UNAVAILABLE, "this node was out of service, and the session has lost its advisory locks"));
+            SqlState.UNAVAILABLE,
+            "this node was out of service, and the session has lost its advisory locks"));
   }
 
   private boolean areAllIn(Catalog catalog) {
     return byKey.entrySet().stream()
         .allMatch(lock ->
-            catalog.find(NAME_PREFIX + lock.getKey()).orElse(null) instanceof Relation.PlainView sign
+            catalog.find(NAME_PREFIX + lock.getKey()).orElse(null)
+                    instanceof Relation.PlainView sign
                 && sign.sql().equals(textOf(lock.getValue().holder)));
   }
 

@@ -192,7 +192,8 @@ final class DeferredWrites {
         commit();
       }
       boolean needsCommit =
-          statement instanceof Statement.Define(Definition definition) && definition.needsPreparedCommit();
+          statement instanceof Statement.Define(Definition definition)
+              && definition.needsPreparedCommit();
       // Only a commit checks that what it drops is as it was read.
       boolean mayNeedGuard = statement instanceof Statement.Define && !hasName && reads.isAnyUsed();
       decide(session.isLast(statement) && !needsCommit && !mayNeedGuard);

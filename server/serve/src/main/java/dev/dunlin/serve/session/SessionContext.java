@@ -480,7 +480,7 @@ final class SessionContext implements BindContext, Catalog {
                 session.portals().names(),
                 this,
                 new SettingStatements(session)::set,
- session.locks()),
+                session.locks()),
         new Backends(
             session.principal(),
             toCancel -> Waiter.outcome(session.database().sessions(toCancel))));

@@ -65,7 +65,10 @@ final class SessionMeter extends Turns {
   public void charge(long bytes) {
     heldBytes += bytes;
     if (bytes > 0 && heldBytes > session.memory().copyBytesMax()) {
-      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a value is too large to compute");
+      throw new SqlException(SqlState.LIMIT_EXCEEDED, "a value is too large to compute")
+          .withDetail(
+              "A statement may hold %d MB while it computes, which is a sixth of the node's heap. Split the expression, or give the nodes more memory."
+                  .formatted(session.memory().copyBytesMax() >> 20));
     }
   }
 }

@@ -46,8 +46,11 @@ final class ViewPauses implements AutoCloseable {
       noteLost(migration.origin());
     } else if (definition instanceof Definition.Replace replace) {
       noteLost(replace.views().getFirst().id());
-    } else if (definition instanceof Definition.ReplacePlain replace && !replace.readers().isEmpty()) {
-      Catalogs.current(session.database()).find(replace.view().name()).ifPresent(old -> noteLost(old.id()));
+    } else if (definition instanceof Definition.ReplacePlain replace
+        && !replace.readers().isEmpty()) {
+      Catalogs.current(session.database())
+          .find(replace.view().name())
+          .ifPresent(old -> noteLost(old.id()));
     }
   }
 

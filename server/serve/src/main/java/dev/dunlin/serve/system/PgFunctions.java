@@ -50,7 +50,10 @@ record PgFunctions(PostgresCatalog of) {
                       .orElse(true)));
     }
     Optional<Routine> other =
-        new PgPrivileges(of).find(name).or(() -> new DumpedFunctions(of).find(name)).or(() -> new LockFunctions(of.session().locks()).find(name));
+        new PgPrivileges(of)
+            .find(name)
+            .or(() -> new DumpedFunctions(of).find(name))
+            .or(() -> new LockFunctions(of.session().locks()).find(name));
     if (other.isPresent()) {
       return other;
     }

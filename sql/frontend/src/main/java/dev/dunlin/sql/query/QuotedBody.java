@@ -118,8 +118,11 @@ public record QuotedBody(SqlFunction function) {
       for (Relation.View view : replace.views()) {
         catalog.find(view.name()).ifPresent(last -> checkUnnoticed(last, view, catalog));
       }
-    } else if (definition instanceof Definition.ReplacePlain replace && !replace.readers().isEmpty()) {
-      catalog.find(replace.view().name()).ifPresent(last -> checkUnnoticed(last, replace.view(), catalog));
+    } else if (definition instanceof Definition.ReplacePlain replace
+        && !replace.readers().isEmpty()) {
+      catalog
+          .find(replace.view().name())
+          .ifPresent(last -> checkUnnoticed(last, replace.view(), catalog));
     }
     return definition;
   }

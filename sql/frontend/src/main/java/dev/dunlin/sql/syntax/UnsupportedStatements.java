@@ -33,11 +33,7 @@ public final class UnsupportedStatements {
           """);
 
   private static final Set<String> PAIRS =
-      Set.of(
-          "SET CONSTRAINTS",
-          "PREPARE TRANSACTION",
-          "COMMIT PREPARED",
-          "ROLLBACK PREPARED");
+      Set.of("SET CONSTRAINTS", "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED");
 
   private static final Set<String> SUPPORTED =
       Set.of(
