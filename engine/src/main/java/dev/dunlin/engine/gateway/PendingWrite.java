@@ -248,6 +248,12 @@ final class PendingWrite {
     routedAtMillis = nowMillis;
   }
 
+  /** It waits for another round, though the last may have logged it. */
+  void repeatOnRoute() {
+    wasLoggedBeforeRoute = true;
+    mayBeUnheard = true;
+  }
+
   /** The write route has sent none of it on. */
   void leaveRoute() {
     mayBeLogged = wasLoggedBeforeRoute;

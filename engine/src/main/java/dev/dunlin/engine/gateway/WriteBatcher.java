@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -59,7 +60,7 @@ public final class WriteBatcher implements WriteRoute.Writers {
   private final GatewayContext context;
   private final BooleanSupplier isInTenure;
   private final Listener listener;
-  private final Set<PendingWrite> waiting = new LinkedHashSet<>();
+  private final SequencedSet<PendingWrite> waiting = new LinkedHashSet<>();
 
   /** The writes of each unanswered batch, by their tickets. */
   private final Map<Long, SequencedMap<Long, PendingWrite>> batches = new HashMap<>();
@@ -186,6 +187,25 @@ public final class WriteBatcher implements WriteRoute.Writers {
         .filter(write -> !mayGo(write, catalog))
         .forEach(listener::leftOut);
     return toSections(batch, returned.values().stream().filter(isKept).toList());
+  }
+
+  @Override
+  public void cutOff(long batch) {
+    SequencedMap<Long, PendingWrite> writes = batches.remove(batch);
+    abandonedBatches.remove(batch);
+    Cluster cluster = context.cluster();
+    if (writes == null || cluster == null) {
+      return;
+    }
+    for (PendingWrite write : List.copyOf(writes.reversed().values())) {
+      if (sentIn.remove(write, batch)) {
+        write.repeatOnRoute();
+        waiting.addFirst(write);
+        waitingBytes += write.bytes;
+      }
+    }
+    tellArrivals();
+    cluster.wantRound();
   }
 
   public int sizeOf(long batch) {

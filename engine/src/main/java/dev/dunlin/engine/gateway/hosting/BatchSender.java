@@ -88,6 +88,11 @@ final class BatchSender {
     send(batch, true, batcher.takeAgain(batch, catalogHistory.epochCatalog().catalog()));
   }
 
+  void cutOff(long batch) {
+    unansweredCount--;
+    batcher.cutOff(batch);
+  }
+
   private void sendWaiting() {
     if (!abandoned) {
       batcher.admitArrivals();

@@ -303,6 +303,14 @@ public final class Host implements Gateways {
   }
 
   @Override
+  public void cutOff(long epoch) {
+    for (Guest guest : guests.values()) {
+      guest.writes.answered(epoch).forEach(batch -> guest.answer(new ToGuest.CutOff(batch)));
+    }
+    ownWriters.cutOff(epoch);
+  }
+
+  @Override
   public void answered(long epoch, int heardCount, List<Section> unusual) {
     for (Guest guest : guests.values()) {
       List<Long> batches = guest.writes.answered(epoch);

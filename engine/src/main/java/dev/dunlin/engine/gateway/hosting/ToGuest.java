@@ -49,6 +49,9 @@ sealed interface ToGuest {
   /** A definition has come since the guest checked this batch, so none of it was sent on. */
   record Returned(long batch) implements ToGuest {}
 
+  /** Another replica has closed the epoch, perhaps without this batch. It is to be sent again. */
+  record CutOff(long batch) implements ToGuest {}
+
   /** An encoded {@link Message.Reply}, which the host passes on unread. */
   record Reply(Bytes message) implements ToGuest {}
 
@@ -87,6 +90,7 @@ sealed interface ToGuest {
               .writeInt(heardCount)
               .writeList(unusual, SectionCodec::write);
       case Returned(long batch) -> out.writeByte(7).writeLong(batch);
+      case CutOff(long batch) -> out.writeByte(9).writeLong(batch);
       case Reply(Bytes message) -> out.writeByte(8).writeBytes(message.array());
     }
   }
@@ -114,6 +118,7 @@ sealed interface ToGuest {
               SectionCodec.readAll(in));
       case 7 -> new Returned(in.readLong());
       case 8 -> new Reply(new Bytes(in.readBytes()));
+      case 9 -> new CutOff(in.readLong());
       default -> throw new MalformedException("unknown kind of message for a guest " + tag);
     };
   }

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.replica.epoch;
 
+import dev.dunlin.engine.replica.epoch.LogAppender.Request;
+import dev.dunlin.log.Entry;
+import java.util.function.BooleanSupplier;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
@@ -70,36 +73,84 @@ public final class Closer {
     ticks.setTime(time, localShards.reachedMicros(time));
   }
 
-  public void append(ShardId shard, byte[] command) {
+  /** Logs a piece of a write or a control record, unless it {@code isVoid} by the time it can. */
+  public void append(ShardId shard, byte[] command, BooleanSupplier isVoid) {
     if (Command.isOfPiece(command)) {
-      appendIn(shard, reservations.firstFor(shard, log.openEpoch(shard)), command);
+      appendIn(
+          shard, reservations.firstFor(shard, log.openEpoch(shard)), new Request(command, isVoid));
     } else if (ticks.holds(shard, command)) {
       pace.want(log.openEpoch(shard));
     } else {
-      log.append(shard, ControlRecords.toLog(ring.shard(shard), command));
+      appender.appendControlRecord(
+          shard, new Request(ControlRecords.toLog(ring.shard(shard), command), isVoid));
       pace.wantAtOnce(log.openEpoch(shard));
     }
   }
 
-  public void appendIn(Message.AppendIn append) {
+  public void appendIn(Message.AppendIn append, BooleanSupplier isVoid) {
     reservations.moveTo(append.reservation(), append.epoch(), pace.nowMillis());
-    appendIn(append.reservation().shard(), append.epoch(), append.command().array());
+    appendIn(
+        append.reservation().shard(),
+        append.epoch(),
+        new Request(append.command().array(), isVoid));
   }
 
   /** Logs a piece of a write in this epoch, or at once if that has closed. */
-  private void appendIn(ShardId shard, long epoch, byte[] piece) {
+  private void appendIn(ShardId shard, long epoch, Request piece) {
     if (epoch > log.openEpoch(shard)) {
       reservations.keepUntil(shard, epoch, piece);
       pace.wantAtOnce(epoch - 1);
       pace.want(epoch);
     } else {
-      appender.append(shard, piece);
+      appender.appendPiece(shard, piece);
       pace.want(log.openEpoch(shard));
       // One write has a piece for each shard at most. Its sender may be waiting for the result.
       if (++piecesSinceClose > localShards.owned().size()) {
         pace.wantInTime(log.openEpoch(shard));
       }
     }
+  }
+
+  /** Whether this node leads a shard's log, and so can keep its epochs open. */
+  public boolean leads(ShardId shard) {
+    return appender.isOpen(shard);
+  }
+
+  /** Another replica has begun to take a shard's log over. */
+  public void deposed(ShardId shard) {
+    appender.deposed(shard);
+  }
+
+  /** Takes a shard's next committed entry, whoever appended it. */
+  void committed(ShardId shard, Entry entry) {
+    appender.committed(shard, entry);
+    writeRoute.committed(shard, entry);
+    if (entry instanceof Entry.Close close && !leads(shard)) {
+      pace.closedElsewhere(close.epoch());
+    }
+  }
+
+  /** Appends what has waited for the log. Call once every committed entry has been taken. */
+  void appendWaiting() {
+    for (LocalShard localShard : localShards.owned()) {
+      ShardId id = localShard.id();
+      if (appender.reopens(id)) {
+        expiry.forgetLogged(id);
+        openEpochIn(id);
+      } else if (appender.hasWaiting(id)) {
+        appender.appendWaiting(id);
+      }
+    }
+  }
+
+  /** Lets the pieces in that have waited for the epoch which is now open. */
+  private void openEpochIn(ShardId shard) {
+    long epoch = log.openEpoch(shard);
+    if (appender.hasWaiting(shard)) {
+      pace.want(epoch);
+      appender.appendWaiting(shard);
+    }
+    reservations.opened(shard, epoch, piece -> appender.appendPiece(shard, piece));
   }
 
   /** Gives an epoch from which on none closes here, until the ticket is released. */
@@ -122,7 +173,7 @@ public final class Closer {
   void callForCutIfDue() {
     Shard first = ring.shard(localShards.owned().getFirst().id());
     double turn = (double) ring.indexOf(first.first()) / ring.roster().shards().size();
-    if (!catalogHistory.hasUnsafeCut() && pace.isCutDue(turn)) {
+    if (leads(first.id()) && !catalogHistory.hasUnsafeCut() && pace.isCutDue(turn)) {
       pace.cutCalled();
       if (catalogHistory.isDueForCatalogSnapshot()) {
         log.append(first.id(), ControlRecords.toLog(first, new Command.CatalogSnapshot().encode()));
@@ -136,7 +187,7 @@ public final class Closer {
     long current = catalogHistory.current();
     pace.finished(finished);
     long unfinished = current - finished;
-    ticks.release().forEach(held -> append(held.shard(), held.command().array()));
+    ticks.release().forEach(held -> append(held.shard(), held.command().array(), () -> false));
     boolean isSetAside = appender.isSetAside(current);
     // Writes wait while an epoch that is set aside is open, and a longer one would gather nothing.
     boolean isBehind = pace.isBehind(unfinished) && !isSetAside;
@@ -164,7 +215,7 @@ public final class Closer {
     boolean due = dueAtMillis <= pace.nowMillis();
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
-      if (log.openEpoch(id) == current) {
+      if (leads(id) && log.openEpoch(id) == current) {
         if (!due) {
           return dueAtMillis;
         }
@@ -182,15 +233,14 @@ public final class Closer {
         if (!isSetAside) {
           writeRoute
               .takeRecords(id, current, expiry.time())
-              .forEach(record -> log.append(id, record.encode()));
+              .forEach(record -> appender.appendNow(id, record.encode(), () -> writeRoute.cutOff(current)));
           writeRoute
               .decline(id, current, reservations.holdsBackWrites(id))
               .ifPresent(record -> log.append(id, record.encode()));
         }
-        if (appender.closeEpoch(id, unfinished)) {
-          pace.want(current + 1);
-        }
-        reservations.opened(id, current + 1, piece -> appender.append(id, piece));
+        expiry.beforeClose(id, unfinished);
+        log.closeEpoch(id);
+        openEpochIn(id);
         pace.closed(current);
         piecesSinceClose = 0;
       }

@@ -138,6 +138,11 @@ final class Expiry {
                     || plan.tables().stream().anyMatch(due -> clockMicros() > due.afterMicros()));
   }
 
+  /** Another replica has led the shard's log, so what this node logged last may be gone. */
+  void forgetLogged(ShardId shard) {
+    logged.remove(shard);
+  }
+
   /** Logs the time by which the shard's next write is judged, if that has moved. */
   void beforeWrite(ShardId shard) {
     if (dates().hasRetention() && !time.equals(logged(shard).time)) {

@@ -24,6 +24,9 @@ public interface Gateways {
    */
   void answered(long epoch, int heardCount, List<Section> unusual);
 
+  /** A takeover has cut off some of the writes that were taken for an epoch, which has closed. */
+  void cutOff(long epoch);
+
   int guestCount();
 
   /** How many guests have said that they have this epoch's barrier. */

@@ -194,6 +194,13 @@ public final class Pace {
     closedAtMillis = clock.nowMillis();
   }
 
+  /** A log has this close, which another replica may have made. */
+  void closedElsewhere(long epoch) {
+    if (epoch > lastClosed) {
+      closed(epoch);
+    }
+  }
+
   long nowMillis() {
     return clock.nowMillis();
   }

@@ -1,6 +1,6 @@
 package dev.dunlin.engine.replica.epoch;
 
-import dev.dunlin.core.Bytes;
+import dev.dunlin.engine.replica.epoch.LogAppender.Request;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.protocol.Command;
@@ -32,7 +32,7 @@ final class Reservations {
     }
   }
 
-  private record Early(long epoch, Bytes piece) {}
+  private record Early(long epoch, Request piece) {}
 
   private final Map<Key, Promise> promises = new HashMap<>();
   private final Map<Asker, Long> lastTickets = new HashMap<>();
@@ -54,7 +54,7 @@ final class Reservations {
   /** Whether a write that is no part of a commit waits for a later epoch. */
   boolean holdsBackWrites(ShardId shard) {
     return early.getOrDefault(shard, List.of()).stream()
-        .anyMatch(waiting -> !Command.isPrepare(waiting.piece().array()));
+        .anyMatch(waiting -> !Command.isPrepare(waiting.piece().payload()));
   }
 
   /** An overdue epoch takes no more promises, or a row of them could keep it open for ever. */
@@ -111,18 +111,18 @@ final class Reservations {
     return atMillis;
   }
 
-  void keepUntil(ShardId shard, long epoch, byte[] piece) {
-    early.computeIfAbsent(shard, _ -> new ArrayList<>()).add(new Early(epoch, new Bytes(piece)));
+  void keepUntil(ShardId shard, long epoch, Request piece) {
+    early.computeIfAbsent(shard, _ -> new ArrayList<>()).add(new Early(epoch, piece));
   }
 
   /** Gives the pieces that waited for this epoch, in the order in which they came. */
-  void opened(ShardId shard, long epoch, Consumer<byte[]> out) {
+  void opened(ShardId shard, long epoch, Consumer<Request> out) {
     List<Early> waiting = early.remove(shard);
     for (Early next : waiting == null ? List.<Early>of() : waiting) {
       if (next.epoch() <= epoch) {
-        out.accept(next.piece().array());
+        out.accept(next.piece());
       } else {
-        keepUntil(shard, next.epoch(), next.piece().array());
+        keepUntil(shard, next.epoch(), next.piece());
       }
     }
   }

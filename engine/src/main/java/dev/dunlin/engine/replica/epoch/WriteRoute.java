@@ -1,5 +1,8 @@
 package dev.dunlin.engine.replica.epoch;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import dev.dunlin.log.Entry;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -50,6 +53,9 @@ import java.util.TreeSet;
  * because a round ends only on an exact cover: every shard had the rows before it answered, and a
  * replay judges them alike. The answers are dropped with their routing term, but the rows are not.
  * So a write that has no answer is unknown, and its gateway repeats it under the same key.
+ *
+ * <p>Another replica may close the epoch without this node's records. So answers are passed on only
+ * once the committed log has been read to that close, and writes that it lacks go again.
  */
 public final class WriteRoute {
   /** What one gateway has logged in an epoch. A relay's message holds that of many. */
@@ -83,6 +89,9 @@ public final class WriteRoute {
     /** Gives up the waiting writes as a batch, which an owner numbers by its epoch. */
     List<Section> take(long batch, Catalog catalog);
 
+    /** Only some of a batch may have been logged, so all of it is to wait for another round. */
+    void cutOff(long batch);
+
     /** Every shard has answered. The pieces that are not listed have the usual outcome. */
     void answered(long batch, long epoch, List<RoutedOutcome> unusual);
   }
@@ -111,6 +120,18 @@ public final class WriteRoute {
   private final Map<ShardEpoch, Answer> answers = new LinkedHashMap<>();
   private final Set<ShardEpoch> declinedWhole = new HashSet<>();
   private final NavigableSet<Long> unanswered = new TreeSet<>();
+
+  /** The shards whose last {@link Command.Decline} since a close was of all rows. */
+  private final Set<ShardId> declining = new HashSet<>();
+
+  /** For each shard, the last committed close that has been read. */
+  private final Map<ShardId, Long> closedThrough = new HashMap<>();
+
+  /** The epochs of which a takeover has cut off some of this node's records, until they close. */
+  private final Set<Long> cutOff = new HashSet<>();
+
+  /** The rounds that have been answered before their epoch's close was read. */
+  private final NavigableMap<Long, List<Section>> earlyAnswers = new TreeMap<>();
 
   /** The first epoch that may have writes of this term's gateways. */
   private long firstEpoch = Long.MAX_VALUE;
@@ -159,9 +180,7 @@ public final class WriteRoute {
 
   /** The records for the waiting writes, to be logged in this shard just before its close. */
   List<Command.Forward> takeRecords(ShardId shard, long epoch, ClusterTime time) {
-    // The node's shards take turns, so that their followers share the work.
-    if (epoch < firstEpoch
-        || !shard.equals(shards.owned().get((int) (epoch % shards.owned().size())).id())) {
+    if (epoch < firstEpoch || cutOff.contains(epoch) || !shard.equals(loggerOf(epoch))) {
       return List.of();
     }
     gateways.admitArrivals();
@@ -184,6 +203,37 @@ public final class WriteRoute {
     return records;
   }
 
+  /** The node's shards take turns, so that their followers share the work. */
+  private ShardId loggerOf(long epoch) {
+    return shards.owned().get((int) (epoch % shards.owned().size())).id();
+  }
+
+  /** One of {@link #takeRecords}'s will never be committed. */
+  void cutOff(long epoch) {
+    cutOff.add(epoch);
+  }
+
+  /** Takes a shard's next committed entry. */
+  void committed(ShardId shard, Entry entry) {
+    long epoch = entry.epoch();
+    switch (entry) {
+      case Entry.Input input when !Command.isDecline(input.payload()) -> {}
+      case Entry.Input input when Command.decode(input.payload()).equals(Command.Decline.ALL) ->
+          declining.add(shard);
+      case Entry.Input _ -> declining.remove(shard);
+      case Entry.Close _ -> {
+        closedThrough.put(shard, epoch);
+        if (declining.remove(shard)) {
+          declinedWhole.add(new ShardEpoch(shard, epoch));
+        }
+        // Those that are in the log have now landed, so no later write can pass them.
+        if (shard.equals(loggerOf(epoch)) && cutOff.remove(epoch)) {
+          gateways.cutOff(epoch);
+        }
+      }
+    }
+  }
+
   /**
    * What a shard sends back of an epoch's rows, to be logged just before its close. One that is
    * catching up would hold up every acknowledgment, so it sends back all. Other pieces must be
@@ -193,7 +243,6 @@ public final class WriteRoute {
    */
   Optional<Command.Decline> decline(ShardId shard, long epoch, boolean holdsBackWrites) {
     if (holdsBackWrites || !readiness.canJudge(shard, epoch)) {
-      declinedWhole.add(new ShardEpoch(shard, epoch));
       return Optional.of(Command.Decline.ALL);
     }
     EpochCatalog rules = shards.catalogHistory().epochCatalog();
@@ -256,6 +305,7 @@ public final class WriteRoute {
    * too few are counted, acknowledgments wait for the next barrier instead.
    */
   long advance(long nowMillis) {
+    passAnswersOn();
     long dueAtMillis = Long.MAX_VALUE;
     for (ShardEpoch key : List.copyOf(answers.keySet())) {
       Answer answer = requireNonNull(answers.get(key));
@@ -286,6 +336,20 @@ public final class WriteRoute {
     long rowBalance = countIn(BALANCE_LANE, sections);
     check(rowBalance == 0, "%d rows of epoch %d have reached no shard", rowBalance, epoch);
     unanswered.remove(epoch);
+    earlyAnswers.put(epoch, sections);
+    passAnswersOn();
+  }
+
+  private void passAnswersOn() {
+    while (!earlyAnswers.isEmpty()
+        && earlyAnswers.firstKey()
+            <= closedThrough.getOrDefault(loggerOf(earlyAnswers.firstKey()), 0L)) {
+      Map.Entry<Long, List<Section>> round = earlyAnswers.pollFirstEntry();
+      passOn(round.getKey(), round.getValue());
+    }
+  }
+
+  private void passOn(long epoch, List<Section> sections) {
     int heard = (int) countIn(HEARD_LANE, sections);
     if (epoch > answeredEpoch) {
       answeredEpoch = epoch;
