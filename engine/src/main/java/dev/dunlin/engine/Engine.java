@@ -19,7 +19,9 @@ import dev.dunlin.engine.replica.epoch.Straggling;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.replica.shadow.ShardReplicas;
+import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.waits.AwakeClock;
 import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.log.InputLog;
@@ -52,6 +54,9 @@ public final class Engine {
   public static final String DROPS_ITS_WORK =
       "this node has stopped its shards, and waits for a roster that starts them again";
 
+  /** How its line starts when it cannot go on in a routing term. */
+  public static final String ASKS_FOR_ROUTING = "this node asks all shards to send again, because ";
+
   static final long TICK_MILLIS = 100;
   private static final int TICKS_PER_REVIEW = 10;
   private static final int TICKS_PER_SWEEP = 100;
@@ -64,7 +69,7 @@ public final class Engine {
 
   private final String address;
   private final Environment environment;
-  private final Settings settings;
+
   private final long process;
   private final Gateway gateway;
   private final Evacuation evacuation;
@@ -83,6 +88,7 @@ public final class Engine {
   private final Majority majority;
   private final ShardReplicas shardReplicas;
   private final MembershipThread membership;
+  private final NodeParts parts;
   private final List<Early> early = new ArrayList<>();
   private long earlyBytes;
 
@@ -94,6 +100,9 @@ public final class Engine {
   /** The roster under which it last dropped all its work. None of those terms can go on. */
   private long stoodDownUnder;
 
+  /** The roster under which it last asked for a new routing term. */
+  private long routingGivenUp;
+
   private long ticks;
   private int outOfTouchTicks;
   private @Nullable Roster newest;
@@ -104,7 +113,7 @@ public final class Engine {
 
   public Engine(Origin origin, Environment environment, Settings settings) {
     this.environment = environment;
-    this.settings = settings;
+
     address = origin.address();
     process = environment.random().nextLong() | 1;
     membership =
@@ -159,6 +168,19 @@ public final class Engine {
     diskReports = new DiskReports(resourcePressure, environment);
     rollCall = new RollCall(environment.eventLoop(), process, () -> seat);
     majority = new Majority(rollCall, localShards.catalogHistory());
+    parts =
+        new NodeParts(
+            environment,
+            settings,
+            log,
+            localShards,
+            shardReplicas,
+            resourcePressure,
+            straggling,
+            majority,
+            awake,
+            gateway.versionWaits(),
+            gateway.events());
   }
 
   /** How a node's log line starts when a running shard has met a damaged block. */
@@ -194,7 +216,10 @@ public final class Engine {
         states.put(localShard.id(), localShard);
       }
     }
-    return new Underway(log.roles(), states, Optional.ofNullable(run));
+    return new Underway(
+        log.roles(),
+        states,
+        Optional.ofNullable(run).filter(TermRuntime::isOwner).map(Object.class::cast));
   }
 
   public void start() {
@@ -278,7 +303,8 @@ public final class Engine {
     return switch (envelope) {
       // The log knows each shard's term, and a shadow knows its stream.
       case LOG, SHADOW, DISK_ROOM, ROLL_CALL -> 0;
-      case TREE, ROUTED, BROADCAST, HOSTING -> roster.routing();
+      case TREE -> roster.routing();
+      case ROUTED, BROADCAST, HOSTING -> roster.requests();
       // Replicas only tell each other again what they have, and copies go on where they were.
       case CHECKPOINT, MEMBERSHIP -> roster.number();
     };
@@ -299,7 +325,8 @@ public final class Engine {
     NodeId peer = seat == null ? null : seat.nodeAt(address);
     if (peer != null && run != null) {
       run.lostTouchWith(peer);
-    } else if (peer != null && guest != null) {
+    }
+    if (peer != null && guest != null) {
       guest.lostTouchWith(peer);
     }
   }
@@ -331,11 +358,9 @@ public final class Engine {
       } else {
         log.flush();
       }
-    } else if (run != null) {
+    } else if (run != null && (envelope == Envelope.TREE || run.isOwner())) {
       run.receive(from, envelope, in, message);
-    } else if (envelope == Envelope.TREE) {
-      shardReplicas.receiveExchange(from, in);
-    } else if (guest != null) {
+    } else if (guest != null && envelope != Envelope.TREE) {
       guest.receive(from, envelope, in);
     }
   }
@@ -361,6 +386,8 @@ public final class Engine {
     if (seat != null
         && (seat.roster.routing() != roster.routing() || !roster.isServing(seat.self))) {
       endRun();
+    } else if (seat != null && seat.roster.requests() != roster.requests()) {
+      endGuest();
     }
     Optional<Member> self = roster.memberAt(address);
     gateway.events().adopted(roster, self.map(Member::id));
@@ -383,14 +410,21 @@ public final class Engine {
   }
 
   private void endRun() {
+    endRunner();
+    endGuest();
+  }
+
+  private void endRunner() {
     if (run != null) {
       run.abandon();
-      gateway.events().lost();
     }
+    run = null;
+  }
+
+  private void endGuest() {
     if (guest != null) {
       guest.endSession();
     }
-    run = null;
     guest = null;
   }
 
@@ -437,34 +471,15 @@ public final class Engine {
     environment.observer().ownsShards(!next.ring.ownedBy(next.self).isEmpty());
     custody = new Custody(next, log, shardReplicas, membership);
     majority.adopt(next.roster);
-    shardReplicas.adopt(next.ring, next.self);
+    Optional<Spare.Inheritance> inheritance = shardReplicas.adopt(next.ring, next.self);
     resourcePressure.review();
-    if (run != null) {
-      run.adopt(next.roster);
-    } else if (guest != null) {
+    reviewRunner(next, inheritance);
+    if (guest != null) {
       guest.adopt(next);
-    } else if (next.roster.isReadable() && !next.ring.ownedBy(next.self).isEmpty()) {
-      run =
-          new TermRuntime(
-              next,
-              environment,
-              settings,
-              log,
-              localShards,
-              shardReplicas.spares(),
-              resourcePressure,
-              straggling,
-              majority,
-              awake,
-              gateway.versionWaits(),
-              gateway.events(),
-              this::hangUpOnMember);
-    } else if (next.roster.isReadable() && next.roster.isServing(next.self)) {
+    } else if (next.roster.isReadable()
+        && next.roster.isServing(next.self)
+        && next.ring.ownedBy(next.self).isEmpty()) {
       guest = new GuestRuntime(next, process, environment, localShards, majority, gateway.events());
-    }
-    if (run != null) {
-      localShards.reportTo(run);
-      run.queueTurn();
     }
     pauseForCatchUp();
     checkpointThread.adopt(next);
@@ -476,6 +491,33 @@ public final class Engine {
       }
     }
     log.flush();
+  }
+
+  /** Has it take part in the exchanges for the shards that it runs now. */
+  private void reviewRunner(Seat now, Optional<Spare.Inheritance> inheritance) {
+    if (run != null && !run.adopt(now, inheritance)) {
+      endRunner();
+    }
+    if (run == null && now.roster.isReadable() && !localShards.running().isEmpty()) {
+      // A spare can begin at any time. An owner needs the handshake, with the owners that began it.
+      if (localShards.owned().isEmpty() || now.roster.requests() == now.roster.routing()) {
+        run = new TermRuntime(now, parts, new FromRun());
+      } else {
+        askForNewRouting("it has had no spare that could go on as an owner");
+      }
+    }
+    if (run != null) {
+      localShards.reportTo(run);
+      run.queueTurn();
+    }
+  }
+
+  private void askForNewRouting(String why) {
+    if (routingGivenUp < rosterNumber) {
+      routingGivenUp = rosterNumber;
+      environment.observer().log(ASKS_FOR_ROUTING + why);
+      membership.renew();
+    }
   }
 
   /**
@@ -512,7 +554,11 @@ public final class Engine {
     if (custody != null) {
       custody.tick();
     }
-    if (seat != null && seat.isActive && run != null && !run.epochs().hasCaughtUp()) {
+    if (seat != null
+        && seat.isActive
+        && run != null
+        && run.isOwner()
+        && !run.epochs().hasCaughtUp()) {
       membership.stillRecovering();
     }
     if (seat != null) {
@@ -523,10 +569,12 @@ public final class Engine {
     if (guest != null) {
       guest.tick();
     }
-    if (run != null && seat != null) {
+    if (run != null) {
+      run.queueTurn();
+    }
+    if (run != null && run.isOwner() && seat != null) {
       run.epochs().diskFull().setFollowersShortages(diskReports.shortages(seat));
       resourcePressure.setAbsentDiskRoomBytes(diskReports.absentRoomBytes(seat));
-      run.queueTurn();
       run.epochs()
           .commonEpoch()
           .ifPresent(epoch -> membership.reportCommonEpoch(rosterNumber, epoch));
@@ -589,9 +637,16 @@ public final class Engine {
 
     @Override
     public void advanced() {
-      shardReplicas.queueAdvance();
       if (run != null) {
         run.queueTurn();
+      }
+      shardReplicas.queueAdvance();
+    }
+
+    @Override
+    public void deposed(ShardId shard) {
+      if (run != null) {
+        run.epochs().closer().deposed(shard);
       }
     }
 
@@ -601,27 +656,41 @@ public final class Engine {
     }
   }
 
-  private final class FromReplicas implements ShardReplicas.Outbox {
+  private final class FromRun extends ToMembers implements TermRuntime.Outbox {
+    @Override
+    public void stranded(String why) {
+      if (requireNonNull(run).isOwner()) {
+        askForNewRouting(why);
+      } else {
+        endRunner();
+        reviewRunner(requireNonNull(seat), Optional.empty());
+      }
+    }
+  }
+
+  private abstract class ToMembers implements Peers {
+    @Override
+    public final void hangUp(NodeId peer, MalformedException why) {
+      hangUpOnMember(peer, why);
+    }
+
+    @Override
+    public final void send(NodeId to, byte[] message) {
+      if (seat != null && seat.isUp(to)) {
+        seat.send(to, message);
+      }
+    }
+  }
+
+  private final class FromReplicas extends ToMembers implements ShardReplicas.Outbox {
     @Override
     public byte[] seal(Consumer<WireWriter> body) {
       return Envelope.SHADOW.seal(0, body);
     }
 
     @Override
-    public byte[] sealExchange(long routing, Consumer<WireWriter> body) {
-      return Envelope.TREE.seal(routing, body);
-    }
-
-    @Override
-    public void hangUp(NodeId peer, MalformedException why) {
-      hangUpOnMember(peer, why);
-    }
-
-    @Override
-    public void send(NodeId to, byte[] message) {
-      if (seat != null && seat.roster.member(to).filter(Member::isUp).isPresent()) {
-        seat.send(to, message);
-      }
+    public void spareChanged() {
+      reviewRunner(requireNonNull(seat), Optional.empty());
     }
   }
 

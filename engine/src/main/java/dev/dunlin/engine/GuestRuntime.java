@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a guest has in place of a {@link TermRuntime}: one session with its host after another. To
- * the gateway, the end of a session is what the end of a routing term is on an owner.
+ * What a guest has in place of an {@link OwnerRuntime}: one session with its host after another. To
+ * the gateway, the end of a session is what the end of a request term is on an owner.
  */
 final class GuestRuntime implements HostedCluster.Outbox {
   private final NodeId host;
@@ -51,7 +51,7 @@ final class GuestRuntime implements HostedCluster.Outbox {
     tick();
   }
 
-  /** Takes a later roster of the same routing term. */
+  /** Takes a later roster of the same request term. */
   void adopt(Seat next) {
     seat = next;
   }

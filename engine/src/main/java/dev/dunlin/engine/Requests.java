@@ -28,7 +28,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Hands gateways' requests to this node's shards, in one routing term. A shard that is still
+ * Hands gateways' requests to this node's shards, in one request term. A shard that is still
  * catching up logs writes at once, and keeps trials and questions until it can answer them.
  */
 final class Requests {
@@ -150,7 +150,7 @@ final class Requests {
       case Message.FromGuest(NodeId guest, long roster, Message request) ->
           handle(request, () -> departures.hasLeft(guest, roster));
       case Message.Append append -> {
-        closer.append(append.shard(), append.command().array());
+        closer.append(append.shard(), append.command().array(), isVoid);
         run.queueTurn();
       }
       // Only a shard that has its state knows how wide its rows are.
@@ -161,11 +161,11 @@ final class Requests {
               reserve.gateway(),
               new Message.Reserved(reserve.ticket(), reserve.shard(), closer.reserve(reserve)));
       case Message.AppendIn append -> {
-        closer.appendIn(append);
+        closer.appendIn(append, isVoid);
         run.queueTurn();
       }
       case Message.Conclude conclude -> {
-        closer.append(conclude.release().shard(), conclude.command().array());
+        closer.append(conclude.release().shard(), conclude.command().array(), isVoid);
         closer.release(conclude.release());
         run.queueTurn();
       }

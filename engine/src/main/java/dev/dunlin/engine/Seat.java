@@ -9,6 +9,7 @@ import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ final class Seat {
   private final Environment.Network network;
   private final Map<NodeId, String> addresses = new HashMap<>();
   private final Map<String, NodeId> nodes = new HashMap<>();
+  private final BitSet up = new BitSet();
 
   Seat(NodeId self, Roster roster, Environment.Network network) {
     this.self = self;
@@ -36,11 +38,16 @@ final class Seat {
     for (Member member : roster.members()) {
       addresses.put(member.id(), member.address());
       nodes.put(member.address(), member.id());
+      up.set(member.id().number(), member.isUp());
     }
   }
 
   @Nullable NodeId nodeAt(String address) {
     return nodes.get(address);
+  }
+
+  boolean isUp(NodeId node) {
+    return up.get(node.number());
   }
 
   byte[] seal(Envelope envelope, Consumer<WireWriter> body) {

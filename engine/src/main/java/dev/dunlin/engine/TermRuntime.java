@@ -1,167 +1,133 @@
 package dev.dunlin.engine;
 
-import static dev.dunlin.core.MalformedException.require;
+import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.api.Memory;
-import dev.dunlin.engine.api.VersionWaits;
-import dev.dunlin.engine.control.BackfillCoordinator;
-import dev.dunlin.engine.gateway.Cluster;
-import dev.dunlin.engine.gateway.Gateway;
-import dev.dunlin.engine.gateway.hosting.Departures;
-import dev.dunlin.engine.gateway.hosting.Host;
-import dev.dunlin.engine.gateway.hosting.HostStatus;
-import dev.dunlin.engine.machine.catalog.EpochCatalog;
-import dev.dunlin.engine.machine.protocol.BuildOrder;
-import dev.dunlin.engine.machine.protocol.ClusterTime;
-import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.engine.machine.protocol.Routes;
-import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.epoch.CpuLoad;
 import dev.dunlin.engine.replica.epoch.Epochs;
 import dev.dunlin.engine.replica.epoch.Pace;
-import dev.dunlin.engine.replica.epoch.Straggling;
+import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.engine.replica.epoch.Timeline;
-import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
-import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.resident.Step;
+import dev.dunlin.engine.replica.shadow.Deliveries;
 import dev.dunlin.engine.replica.shadow.ExchangeRules;
-import dev.dunlin.engine.replica.shadow.Spares;
+import dev.dunlin.engine.replica.shadow.Peers;
+import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.engine.waits.WaitCollector;
-import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
-import dev.dunlin.plan.Level;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Numbering;
 import dev.dunlin.tree.Trees;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's work in one {@linkplain Roster#routing routing term} in which every shard is active,
+ * A runner's work in one {@linkplain Roster#routing routing term} in which every shard is active,
  * or can at least be read. It joins the log, the trees and the shards' workers. What it has in
- * flight is dropped with it, and the next run sends again what some shard lacks.
+ * flight is dropped with it, and the next term sends again what some shard lacks.
+ *
+ * <p>The runner is an owner or a spare. An owner also has an {@link OwnerRuntime} for each request
+ * term. A spare may become the owner within the routing term.
  */
-final class TermRuntime implements Cluster, LocalShards.Listener {
+final class TermRuntime implements LocalShards.Listener {
+  /** What it asks of its node. */
+  interface Outbox extends Peers {
+    /** It can get no further in this routing term. */
+    void stranded(String why);
+  }
+
   private static final long CONGESTED_WAIT_MILLIS = 5;
 
-  /** That of the roster with which it began. Later ones of the term have the same owners. */
-  private final Seat seat;
+  private final NodeParts parts;
+  private final Outbox out;
+  private final long routing;
 
+  /** Only for its shape, which lasts as long as the term. */
   private final Grid grid;
+
   private final Loop eventLoop;
-  private final Environment.Network network;
-  private final Memory memory;
   private final Environment.Observer observer;
-  private final InputLog log;
   private final LocalShards localShards;
-  private final Spares spares;
-  private final Gateway.Events gateway;
-  private final ResourcePressure resourcePressure;
-  private final BiConsumer<NodeId, MalformedException> hangUp;
-  private final Majority majority;
-  private final LongSupplier awakeMillis;
   private final WaitCollector waitCollector;
   private final StepTimer steps;
   private final Trees trees;
-  private final Departures departures;
-  private final Host host;
   private final Epochs epochs;
-  private final Requests requests;
-  private final BackfillCoordinator backfillCoordinator;
-  private final boolean ownsFirstShard;
-  private final Environment environment;
-  private Level wantedLevel;
-  private Level loggedLevel = Level.V5;
-  private boolean hasBegunRenumbering;
+  private final List<ShardId> shards;
+
+  /** Where its first shard is among those of the owner. */
+  private final int firstIndex;
+
+  private long requests;
+  private @Nullable OwnerRuntime owner;
+  private @Nullable Spare spare;
+
+  /** Those of a promoted spare. An owner that began the term gets no rows before it has sent. */
+  private @Nullable Deliveries inherited;
+
+  private long lastSafeCut;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
   private boolean abandoned;
 
-  TermRuntime(
-      Seat seat,
-      Environment environment,
-      Settings settings,
-      InputLog log,
-      LocalShards localShards,
-      Spares spares,
-      ResourcePressure resourcePressure,
-      Straggling straggling,
-      Majority majority,
-      LongSupplier awakeMillis,
-      VersionWaits waits,
-      Gateway.Events gateway,
-      BiConsumer<NodeId, MalformedException> hangUp) {
-    this.hangUp = hangUp;
-    this.majority = majority;
-    this.environment = environment;
-    network = environment.network();
-    memory = environment.memory();
-    this.seat = seat;
-    wantedLevel = Level.servingAt(seat.roster.levels().floor());
-    this.log = log;
-    this.localShards = localShards;
-    this.spares = spares;
-    this.gateway = gateway;
-    this.resourcePressure = resourcePressure;
+  TermRuntime(Seat seat, NodeParts parts, Outbox out) {
+    this.parts = parts;
+    this.out = out;
+    Environment environment = parts.environment();
     eventLoop = environment.eventLoop();
     observer = environment.observer();
+    localShards = parts.localShards();
+    routing = seat.roster.routing();
+    requests = seat.roster.requests();
+    shards = runningShards();
+    Shard first = seat.ring.shard(shards.getFirst());
+    firstIndex = seat.ring.ownedBy(first.owner()).indexOf(first);
     grid = new Grid(seat.roster);
-    this.awakeMillis = awakeMillis;
     waitCollector =
         new WaitCollector(
             seat.self,
             environment.calendar(),
-            epoch ->
-                localShards.catalogHistory().epochCatalog().catalog().numbering().versionOf(epoch),
-            waits);
-    steps = new StepTimer(seat.self, eventLoop, awakeMillis, localShards, log, waitCollector);
+            epoch -> numbering().versionOf(epoch),
+            parts.waits());
+    steps =
+        new StepTimer(
+            seat.self, eventLoop, parts.awakeMillis(), localShards, parts.log(), waitCollector);
     trees =
         new Trees(
             seat.self,
             seat.ring,
             grid,
+            Sizing.racing(seat.roster, environment.memory()),
             ExchangeRules.unless(() -> abandoned, environment.offload()),
             new FromTrees());
-
-    departures = new Departures(seat.roster);
-
-    host =
-        new Host(
-            seat.self,
-            departures,
-            new FromHost(),
-            gateway.writers(),
-            localShards,
-            environment,
-            steps,
-            this);
     epochs =
         new Epochs(
             seat.ring,
             localShards,
-            spares,
-            log,
+            parts.replicas(),
+            parts.log(),
             new RoutedSender(),
             new Pace(
-                settings,
+                parts.settings(),
                 seat.roster,
                 eventLoop,
                 new CpuLoad(
@@ -169,44 +135,76 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
                     environment.machineLoad(),
                     eventLoop.nowMillis())),
             environment.calendar(),
-            resourcePressure,
-            straggling,
-            host,
+            parts.resourcePressure(),
+            parts.straggling(),
             new Timeline(seat.roster.number(), eventLoop, observer::log));
-    requests =
-        new Requests(
-            seat.self, grid, environment, localShards, epochs, gateway, host, departures, this);
-    ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
-    backfillCoordinator =
-        new BackfillCoordinator(
-            localShards,
-            settings.builds(),
-            settings.lifetimes().changes(),
-            environment,
-            resourcePressure,
-            ownsFirstShard,
-            seat.roster.shards().size(),
-            gateway::readAt,
-            this::log);
+    spare = parts.replicas().spare().orElse(null);
+    if (spare == null) {
+      owner = new OwnerRuntime(seat, parts, epochs, steps, this);
+    } else {
+      spare.sitAt(new FromSpare());
+    }
   }
 
   Epochs epochs() {
     return epochs;
   }
 
-  /** Takes a later roster of the term, in which guests may have come and gone. */
-  void adopt(Roster roster) {
-    wantedLevel = Level.servingAt(roster.levels().floor());
-    epochs.adopt(roster);
-    for (NodeId guest : departures.adopt(roster)) {
-      host.left(guest);
-      requests.forget(guest);
+  boolean isOwner() {
+    return owner != null;
+  }
+
+  /**
+   * Takes a later roster of the term, and says whether it can go on under that.
+   *
+   * @param inheritance present if the roster has made its running spare the owner
+   */
+  boolean adopt(Seat next, Optional<Spare.Inheritance> inheritance) {
+    Spare nextSpare = parts.replicas().spare().orElse(null);
+    boolean isPromoted = spare != null && inheritance.isPresent();
+    if (!shards.equals(runningShards()) || !(isPromoted || Objects.equals(spare, nextSpare))) {
+      return false;
     }
+    trees.adopt(next.roster, new Grid(next.roster));
+    epochs.adopt(next.roster);
+    if (isPromoted && !promote(next, inheritance.orElseThrow())) {
+      return false;
+    }
+    if (requests != next.roster.requests()) {
+      requests = next.roster.requests();
+      if (owner != null) {
+        owner.abandon();
+        localShards.ownedWorkers().forEach(worker -> worker.reads().dropAll());
+      }
+      owner = spare == null ? new OwnerRuntime(next, parts, epochs, steps, this) : null;
+      trees.askNow();
+    } else if (owner != null) {
+      owner.adopt(next);
+    }
+    return true;
+  }
+
+  private boolean promote(Seat next, Spare.Inheritance inheritance) {
+    // Only the handshake says which versions are in doubt.
+    OptionalLong silentThrough =
+        Renumbering.isDue(next.roster, numbering())
+            ? OptionalLong.empty()
+            : epochs.promote(inheritance);
+    if (silentThrough.isPresent()) {
+      spare = null;
+      inherited = inheritance.deliveries();
+      trees.promoted(localShards.finished(), silentThrough.getAsLong());
+      observer.log(
+          "it owns shard %d now, and goes on from its spare".formatted(shards.getFirst().number()));
+    }
+    return silentThrough.isPresent();
   }
 
   /** A message to or from this node may be lost. */
   void lostTouchWith(NodeId peer) {
-    host.endSession(peer);
+    if (owner != null) {
+      owner.lostTouchWith(peer);
+    }
   }
 
   /** A sync of this node's log took so long. */
@@ -216,38 +214,16 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   void abandon() {
     abandoned = true;
-    requests.abandon();
-    host.abandon();
-    backfillCoordinator.abandon();
+    if (owner != null) {
+      owner.abandon();
+    }
   }
 
   void receive(NodeId from, Envelope envelope, WireReader in, byte[] whole) {
-    switch (envelope) {
-      case TREE -> trees.receive(from, in);
-      case HOSTING -> {
-        host.receive(from, in);
-        queueTurn();
-      }
-      case ROUTED -> {
-        NodeId to = new NodeId(in.readInt());
-        if (to.equals(seat.self)) {
-          requests.handle(requests.vetted(Message.read(in)));
-        } else {
-          require(grid.reaches(to), "it is for a node that is not in the grid");
-          if (hosts(to)) {
-            host.reply(to, new Bytes(in.readRaw(in.remaining())));
-          } else {
-            forward(to, whole);
-          }
-        }
-      }
-      case BROADCAST -> {
-        Message.Ask ask = Message.readQuestion(in);
-        var _ = requests.vetted(ask);
-        spread(ask, whole);
-      }
-      case MEMBERSHIP, LOG, CHECKPOINT, SHADOW, DISK_ROOM, ROLL_CALL ->
-          throw new IllegalArgumentException("not for a run: " + envelope);
+    if (envelope == Envelope.TREE) {
+      trees.receive(from, in);
+    } else {
+      requireNonNull(owner).receive(from, envelope, in, whole);
     }
   }
 
@@ -261,108 +237,9 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
   }
 
   @Override
-  public EpochCatalog epochCatalog() {
-    return localShards.catalogHistory().epochCatalog();
-  }
-
-  @Override
-  public EpochCatalog rulesAfter(long version) {
-    return localShards.catalogHistory().rulesAt(version + 1).orElseGet(this::epochCatalog);
-  }
-
-  @Override
-  public long finished() {
-    // With no route, a shard finishes an epoch that others may still have open to writes.
-    return Math.min(epochs.finished(), localShards.catalogHistory().current() - 1);
-  }
-
-  @Override
-  public long finishedFor(List<RelationId> relations) {
-    long version = localShards.catalogHistory().current() - 1;
-    for (ShardWorker worker : localShards.ownedWorkers()) {
-      version = Math.min(version, worker.reads().finishedFor(relations, epochCatalog().catalog()));
-    }
-    return Math.max(finished(), version);
-  }
-
-  @Override
-  public long openEpoch() {
-    return epochs.versionWithAllSaved();
-  }
-
-  @Override
-  public BooleanSupplier reachMajority() {
-    WriteRoute route = epochs.writeRoute();
-    long open = openEpoch();
-    return majority.reach(this, this::askVersionWithAllSaved, () -> route.heardSince(open));
-  }
-
-  @Override
-  public long safeCut() {
-    return localShards.catalogHistory().safeCut();
-  }
-
-  @Override
-  public void wantSafeCut(long epochMin) {
-    epochs.wantSafeCut(epochMin);
-    queueTurn();
-  }
-
-  @Override
-  public boolean isBehindWithCheckpoints() {
-    return epochs.isBehindWithCheckpoints();
-  }
-
-  @Override
-  public ClusterTime time() {
-    return epochs.time();
-  }
-
-  @Override
-  public long currentEpoch() {
-    return localShards.catalogHistory().current();
-  }
-
-  @Override
-  public double bytesCausedByRow() {
-    return resourcePressure.bytesCausedByRow();
-  }
-
-  @Override
-  public long diskRoomBytes() {
-    return epochs.diskFull().diskRoomBytes();
-  }
-
-  @Override
-  public void wantDiskForDeletes() {
-    epochs.diskFull().wantDiskForDeletes();
-  }
-
-  @Override
-  public boolean isShortOf(Shortage shortage) {
-    return epochs.diskFull().isShortOf(shortage);
-  }
-
-  @Override
-  public void want(long version) {
-    epochs.want(version);
-    queueTurn();
-  }
-
-  @Override
-  public void sendToOwner(ShardId shard, Message message) {
-    send(seat.ring.shard(shard).owner(), message);
-  }
-
-  @Override
-  public void broadcast(Message.Ask ask) {
-    spread(ask, seat.seal(Envelope.BROADCAST, ask::write));
-  }
-
-  @Override
   public void reply(NodeId to, Message.Reply reply) {
-    if (grid.reaches(to)) {
-      send(to, reply);
+    if (owner != null) {
+      owner.reply(to, reply);
     }
   }
 
@@ -380,48 +257,23 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
   }
 
-  private void send(NodeId to, Message message) {
-    if (to.equals(seat.self)) {
-      requests.handle(message);
-    } else if (hosts(to)) {
-      host.reply(to, new Bytes(WireWriter.encode(message::write)));
-    } else {
-      forward(to, seat.sealFor(to, message));
-    }
+  private List<ShardId> runningShards() {
+    return localShards.running().stream().map(LocalShard::id).toList();
   }
 
-  private boolean hosts(NodeId node) {
-    return !grid.contains(node) && grid.place(node) == grid.place(seat.self);
-  }
-
-  private void log(BuildOrder order) {
-    log(new Command.Build(order));
-  }
-
-  @Override
-  public void log(Command.ControlRecord controlRecord) {
-    ShardId shard = localShards.owned().getFirst().id();
-    requests.handle(new Message.Append(shard, new Bytes(controlRecord.encode())));
-  }
-
-  private void forward(NodeId to, byte[] message) {
-    seat.send(grid.nextHop(seat.self, to), message);
-  }
-
-  private void spread(Message.Ask ask, byte[] message) {
-    for (NodeId child : grid.children(ask.gateway(), seat.self)) {
-      seat.send(child, message);
-    }
-    requests.handle(ask);
+  private Numbering numbering() {
+    return localShards.catalogHistory().epochCatalog().catalog().numbering();
   }
 
   private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {
     if (abandoned) {
       return;
     }
-    observer.stepped(epoch, route, Environment.RouteStep.SENT);
+    if (owner != null) {
+      observer.stepped(epoch, route, Environment.RouteStep.SENT);
+    }
     if (route == Routes.BARRIER) {
-      boolean isFirst = shard.equals(localShards.owned().getFirst().id());
+      boolean isFirst = shard.equals(shards.getFirst());
       trees.send(
           shard,
           route,
@@ -433,42 +285,24 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
       steps.gaveOutput(route, epoch);
     }
     trees.send(shard, route, epoch, ExchangeRules.reachable(grid, route, sections));
+    if (inherited != null && Routes.isForShards(route) && route != Routes.WRITES) {
+      inherited.sent(route, epoch);
+      inherited.giveTo(localShards.localShard(shard));
+    }
   }
 
-  /**
-   * Calls for the roster's level until it governs, and says whether the present one serves clients.
-   * The cluster must be live: every epoch in which an older release logged anything has then
-   * closed, and keeps its level.
-   */
-  private boolean settleLevel() {
-    Level governing = epochCatalog().catalog().level();
-    if (ownsFirstShard && !governing.isAtLeast(wantedLevel) && loggedLevel != wantedLevel) {
-      loggedLevel = wantedLevel;
-      log(new Command.Upgrade(wantedLevel));
-    }
-    return governing.servesClients();
-  }
-
-  /** Says whether versions are past those of any lost history, and otherwise calls for that. */
-  private boolean settleNumbering() {
-    if (!Renumbering.isDue(seat.roster, epochCatalog().catalog().numbering())) {
-      return true;
-    }
-    if (!hasBegunRenumbering) {
-      hasBegunRenumbering = true;
-      Renumbering.lastKeptVersion(seat.roster, epochCatalog().catalog().numbering())
-          .ifPresent(version ->
-              environment
-                  .observer()
-                  .log(
-                      "a holder was given up, and every input up to version "
-                          + version
-                          + " is kept"));
-      if (ownsFirstShard) {
-        log(Renumbering.notice(seat.roster, epochCatalog().catalog(), epochs, environment));
+  private void deliverToShards(int route, long epoch, List<List<Section>> byShard) {
+    if (spare != null) {
+      spare.take(new Step.Delivery(epoch, route, byShard.getFirst()));
+    } else if (inherited != null) {
+      inherited.add(new Step.Delivery(epoch, route, byShard.getFirst()));
+      inherited.giveTo(localShards.owned().getFirst());
+    } else {
+      int index = 0;
+      for (LocalShard localShard : localShards.owned()) {
+        localShard.deliver(route, epoch, byShard.get(index++));
       }
     }
-    return false;
   }
 
   private void turn() {
@@ -476,26 +310,24 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     if (abandoned) {
       return;
     }
+    if (epochs.isStranded()) {
+      out.stranded("its log was trimmed before it could read it");
+      return;
+    }
     long due = epochs.advance();
-    if (epochs.hasCaughtUp()) {
-      steps.advance(finished(), openEpoch());
-    }
-    requests.advance();
-    boolean isLive = false;
-    if (epochs.isLive() && settleLevel() && settleNumbering()) {
-      isLive = backfillCoordinator.areViewsValid();
-      if (isLive) {
-        gateway.advanced(this);
-      }
+    if (owner == null) {
+      parts.gateway().decided(localShards.catalogHistory());
+      forgetBehind(localShards.catalogHistory().safeCut());
+    } else {
       if (epochs.hasCaughtUp()) {
-        backfillCoordinator.advance(time(), epochs.readAhead());
+        steps.advance(owner.finished(), owner.openEpoch());
       }
+      owner.advance();
     }
-    epochs.stillVersion().ifPresent(version -> gateway.stoodStill(this, version));
-    if (host.hasGuests()) {
-      host.advance(HostStatus.of(isLive, this, epochs, localShards));
+    if (inherited != null) {
+      inherited.dropThrough(localShards.finished());
     }
-    log.flush();
+    parts.log().flush();
     if (due < wakeAtMillis) {
       wakeAtMillis = due;
       eventLoop.schedule(
@@ -509,32 +341,23 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
     }
   }
 
-  /**
-   * A guest's messages go under its own roster, so that no owner takes one before it knows that.
-   */
-  private final class FromHost implements Host.Outbox {
+  /** A spare gives up the rounds that were still open a whole checkpoint ago. */
+  private void forgetBehind(long safeCut) {
+    if (safeCut > lastSafeCut) {
+      trees.forgetBefore(lastSafeCut + 1);
+      lastSafeCut = safeCut;
+    }
+  }
+
+  private final class FromSpare implements Spare.Place {
     @Override
-    public int sendToGuest(NodeId guest, Consumer<WireWriter> body) {
-      byte[] message = seat.seal(Envelope.HOSTING, body);
-      seat.send(guest, message);
-      return message.length;
+    public void send(ShardId shard, int route, long epoch, List<Section> sections) {
+      sendOnRoute(shard, route, epoch, sections);
     }
 
     @Override
-    public void sendToOwner(ShardId shard, Message.FromGuest request) {
-      require(seat.ring.has(shard), "it is for no shard of this term");
-      NodeId owner = seat.ring.shard(shard).owner();
-      if (owner.equals(seat.self)) {
-        requests.handle(requests.vetted(request));
-      } else {
-        forward(owner, Seat.sealFor(owner, request, request.roster()));
-      }
-    }
-
-    @Override
-    public void broadcast(Message.Ask ask, long roster) {
-      var _ = requests.vetted(ask);
-      spread(ask, Envelope.BROADCAST.seal(roster, ask::write));
+    public long firstUndeliveredAfter(long epoch) {
+      return trees.firstUndeliveredAfter(epoch, Routes::isForShards);
     }
   }
 
@@ -546,7 +369,8 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
     @Override
     public void whenClear(Runnable task) {
-      if (network.waitingBytes() < memory.congestedBytes()) {
+      Environment environment = parts.environment();
+      if (environment.network().waitingBytes() < environment.memory().congestedBytes()) {
         task.run();
       } else if (!abandoned) {
         eventLoop.schedule(CONGESTED_WAIT_MILLIS, () -> whenClear(task));
@@ -556,17 +380,29 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
   private final class FromTrees extends ExchangeRules {
     FromTrees() {
-      super(memory);
+      super(parts.environment().memory());
     }
 
+    /** No receiver needs a later roster to take it, so no exchange waits for one to spread. */
     @Override
     public byte[] seal(Consumer<WireWriter> body) {
-      return seat.seal(Envelope.TREE, body);
+      return Envelope.TREE.seal(routing, body);
     }
 
     @Override
     public long nowMillis() {
-      return awakeMillis.getAsLong();
+      return parts.awakeMillis().getAsLong();
+    }
+
+    @Override
+    public void schedule(long millis, Runnable task) {
+      eventLoop.schedule(
+          millis,
+          () -> {
+            if (!abandoned) {
+              task.run();
+            }
+          });
     }
 
     @Override
@@ -579,22 +415,24 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
     @Override
     public void send(NodeId to, byte[] message) {
-      seat.send(to, message);
+      out.send(to, message);
     }
 
     @Override
-    public boolean hasSpares() {
-      return spares.hasAny();
-    }
-
-    @Override
-    public void sendToSpares(NodeId owner, byte[] message) {
-      spares.sendTo(owner, message);
+    public boolean feeds(NodeId other) {
+      return parts.replicas().spares().feeds(other);
     }
 
     @Override
     public void malformed(NodeId from, MalformedException why) {
-      hangUp.accept(from, why);
+      out.hangUp(from, why);
+    }
+
+    @Override
+    public void lost(int route, long epoch) {
+      out.stranded(
+          "nobody keeps what it lacks of epoch %d on the route \"%s\""
+              .formatted(epoch, Routes.label(route)));
     }
 
     @Override
@@ -608,21 +446,24 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
 
     @Override
     public void deliver(int route, long epoch, Trees.Delivery delivery) {
-      observer.stepped(epoch, route, Environment.RouteStep.RECEIVED);
+      if (owner != null) {
+        observer.stepped(epoch, route, Environment.RouteStep.RECEIVED);
+      }
+      List<List<Section>> byShard =
+          delivery.byShard().subList(firstIndex, firstIndex + shards.size());
       if (route == Routes.WRITES) {
-        epochs.writesArrived(epoch, delivery.byShard());
+        epochs.writesArrived(epoch, byShard);
+        if (spare != null) {
+          deliverToShards(route, epoch, byShard);
+        }
         queueTurn();
       } else if (Routes.isForShards(route)) {
         steps.tookInput(epoch);
-        int index = 0;
-        for (LocalShard localShard : localShards.owned()) {
-          localShard.deliver(route, epoch, delivery.byShard().get(index++));
-        }
+        deliverToShards(route, epoch, byShard);
       } else if (route == Routes.BARRIER) {
         epochs.allClosed(epoch, delivery.forNode());
         waitCollector.heard(delivery.forNode());
         queueTurn();
-
       } else if (route == Routes.WRITE_OUTCOMES) {
         epochs.writeRoute().answered(epoch, delivery.forNode());
         queueTurn();
@@ -633,9 +474,8 @@ final class TermRuntime implements Cluster, LocalShards.Listener {
                   .formatted(shard.number()));
         }
         queueTurn();
-      } else if (!Renumbering.isDue(seat.roster, epochCatalog().catalog().numbering())) {
-        // Only the skip says which versions are in doubt. Subscribers then fetch what they missed.
-        gateway.fed(route, epoch, host.share(route, epoch, delivery.forNode()));
+      } else if (owner != null) {
+        owner.fed(route, epoch, delivery.forNode());
       }
     }
   }

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param logs of the shards that it holds
  * @param states of the shards that it owns, once they are open
- * @param exchange its part in the epochs and trees
+ * @param exchange an owner's part in the epochs and trees
  */
 public record Underway(
     Map<ShardId, Object> logs, Map<ShardId, Object> states, Optional<Object> exchange) {}

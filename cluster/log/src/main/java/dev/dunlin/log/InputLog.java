@@ -65,6 +65,10 @@ public final class InputLog {
   private final Storage storage;
   private final Moments moments = new Moments();
   private final Map<Integer, Role> roles = new HashMap<>();
+
+  /** For each of those, the first role of its term. */
+  private final Map<Integer, Role> firstRoles = new HashMap<>();
+
   private final List<Leader> leaders = new ArrayList<>();
   private final Map<Integer, Shard> placed = new TreeMap<>();
 
@@ -118,7 +122,11 @@ public final class InputLog {
     roles.keySet().retainAll(terms.keySet());
     placed.clear();
     held.forEach(shard -> placed.put(shard.id().number(), shard));
-    renewed.forEach(shard -> beginTerm(shard, roster));
+    for (Shard shard : renewed) {
+      beginTerm(shard, roster);
+      firstRoles.compute(shard.id().number(), (number, _) -> roles.get(number));
+    }
+    firstRoles.keySet().retainAll(roles.keySet());
     cursors.values().removeIf(LogTail::isLost);
     runners = Runners.of(roster);
     listLeaders();
@@ -276,6 +284,7 @@ public final class InputLog {
     storage.suspend();
     post = null;
     roles.clear();
+    firstRoles.clear();
     leaders.clear();
     hasAdvanced = false;
   }
@@ -364,7 +373,7 @@ public final class InputLog {
    * A second reader, from after an epoch's close, which must be committed. It holds nothing back.
    */
   public LogTail lookAhead(ShardId shard, long afterEpoch) {
-    LogTail tail = lookAheadUpTo(shard, afterEpoch);
+    LogTail tail = tailUpTo(shard, afterEpoch);
     check(
         tail.after() == afterEpoch,
         "the log of shard %d has no close of epoch %d",
@@ -373,8 +382,17 @@ public final class InputLog {
     return tail;
   }
 
-  /** The same from as near to that close as this copy allows. */
-  public LogTail lookAheadUpTo(ShardId shard, long afterEpochMax) {
+  /**
+   * The same from after the last close that it knows to be committed, once it knows of a commit.
+   */
+  public Optional<LogTail> lookAhead(ShardId shard) {
+    Role role = roles.get(shard.number());
+    return role == null || role.committed() == 0
+        ? Optional.empty()
+        : Optional.of(tailUpTo(shard, Long.MAX_VALUE));
+  }
+
+  private LogTail tailUpTo(ShardId shard, long afterEpochMax) {
     int number = shard.number();
     RecordIndex copy = copyOf(shard);
     return new LogTail(
@@ -393,21 +411,21 @@ public final class InputLog {
    * earlier cursor of the shard.
    */
   public Optional<LogTail> tail(ShardId shard) {
-    Role role = roles.get(shard.number());
-    if (role == null || role.committed() == 0) {
-      return Optional.empty();
-    }
-    LogTail tail = lookAheadUpTo(shard, Long.MAX_VALUE);
-    Optional.ofNullable(cursors.put(shard.number(), tail)).ifPresent(LogTail::close);
-    return Optional.of(tail);
+    Optional<LogTail> tail = lookAhead(shard);
+    tail.map(cursor -> cursors.put(shard.number(), cursor)).ifPresent(LogTail::close);
+    return tail;
+  }
+
+  /** Whether it has been placed, and no trim by another replica has passed it. */
+  public boolean hasCursor(ShardId shard) {
+    return passedByCursor(shard.number()) < Long.MAX_VALUE;
   }
 
   private LogTail cursorOf(ShardId shard) {
-    LogTail cursor = cursors.get(shard.number());
-    if (cursor == null || cursor.isLost()) {
+    if (!hasCursor(shard)) {
       throw new IllegalStateException("shard " + shard.number() + " has no cursor here");
     }
-    return cursor;
+    return requireNonNull(cursors.get(shard.number()));
   }
 
   private long passedByCursor(int shard) {
@@ -423,10 +441,10 @@ public final class InputLog {
     owner(shard).trim(throughEpoch);
   }
 
-  /** Names what it does for each shard. A name stays equal for as long as that goes on. */
+  /** Names what it does for each shard. A name stays equal for as long as the shard's term. */
   public Map<ShardId, Object> roles() {
     Map<ShardId, Object> names = new TreeMap<>();
-    roles.forEach((shard, role) -> names.put(new ShardId(shard), role));
+    firstRoles.forEach((shard, role) -> names.put(new ShardId(shard), role));
     return names;
   }
 

@@ -9,7 +9,9 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Places;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.RosterCodec;
+import dev.dunlin.overlay.Routing;
 import dev.dunlin.overlay.Shard;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import java.util.stream.Collectors;
  * cluster and goes to every member.
  *
  * @param changed the new roster, with only the members and shards that are new or differ, and with
- *     no places if they are the same
+ *     no places if they are the same, and no homes unless it begins a routing term
  * @param left the members that are no more
  */
 record Amendment(Roster changed, List<NodeId> left) {
@@ -34,7 +36,10 @@ record Amendment(Roster changed, List<NodeId> left) {
                 after,
                 fresh(before.members(), after.members()),
                 fresh(before.shards(), after.shards()),
-                after.places().equals(before.places()) ? Places.NONE : after.places()),
+                after.places().equals(before.places()) ? Places.NONE : after.places(),
+                after.routing() == before.routing()
+                    ? after.routingTerms().withHomes(Collections.emptySortedMap())
+                    : after.routingTerms()),
             before.members().stream().map(Member::id).filter(id -> !staying.contains(id)).toList());
     check(
         after.number() == before.number() + 1 && amendment.applyTo(before).equals(after),
@@ -56,7 +61,10 @@ record Amendment(Roster changed, List<NodeId> left) {
         changed,
         List.copyOf(members.values()),
         List.copyOf(shards.values()),
-        (changed.places().equals(Places.NONE) ? before : changed).places());
+        (changed.places().equals(Places.NONE) ? before : changed).places(),
+        changed.routing() == before.routing()
+            ? changed.routingTerms().withHomes(before.routingTerms().homes())
+            : changed.routingTerms());
   }
 
   boolean addsVoters(Roster before) {
@@ -78,7 +86,8 @@ record Amendment(Roster changed, List<NodeId> left) {
     return new Amendment(RosterCodec.read(in), in.readInts().stream().map(NodeId::new).toList());
   }
 
-  static Roster with(Roster roster, List<Member> members, List<Shard> shards, Places places) {
+  static Roster with(
+      Roster roster, List<Member> members, List<Shard> shards, Places places, Routing routing) {
     return new Roster(
         roster.cluster(),
         roster.number(),
@@ -90,7 +99,7 @@ record Amendment(Roster changed, List<NodeId> left) {
         places,
         roster.shardsPerNode(),
         roster.histories(),
-        roster.routing(),
+        routing,
         roster.descent(),
         roster.resting(),
         roster.large(),

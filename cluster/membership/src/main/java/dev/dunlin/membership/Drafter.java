@@ -83,7 +83,8 @@ final class Drafter {
                 next.get(),
                 members,
                 shards,
-                next.get().places().fitTo(members, roster.gridWidth())));
+                next.get().places().fitTo(members, roster.gridWidth()),
+                next.get().routingTerms()));
   }
 
   private static boolean hasMajority(Roster roster) {

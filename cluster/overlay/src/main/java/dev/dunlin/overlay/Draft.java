@@ -190,6 +190,13 @@ final class Draft {
     return groups.stream().allMatch(group -> group.active);
   }
 
+  /** Whether a node could own a shard with no new routing term. See {@link Terms}. */
+  boolean isAtHome(NodeId node, Group group) {
+    return before.hasGuests()
+        && !busy.contains(node)
+        && before.homeOf(node).id().equals(group.id());
+  }
+
   boolean isUp(NodeId node) {
     return member(node).isUp();
   }
@@ -311,7 +318,7 @@ final class Draft {
         before.places().fitTo(all, before.gridWidth()),
         before.shardsPerNode(),
         histories,
-        before.routing(),
+        before.routingTerms(),
         before.descent(),
         resting.stream().filter(node -> members.containsKey(node) && !isUp(node)).toList(),
         before.large(),

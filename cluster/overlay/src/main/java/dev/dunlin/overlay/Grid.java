@@ -28,7 +28,7 @@ public final class Grid {
   private static final int NO_HOST = -1;
 
   private final List<NodeId> nodes;
-  private final List<Shard> shards;
+  private final Roster roster;
   private final boolean hasGuests;
   private final Map<NodeId, Integer> places = new HashMap<>();
   private final BitSet occupied = new BitSet();
@@ -41,7 +41,7 @@ public final class Grid {
 
   public Grid(Roster roster) {
     Set<NodeId> owners = roster.shards().stream().map(Shard::owner).collect(Collectors.toSet());
-    shards = roster.shards();
+    this.roster = roster;
     hasGuests = roster.hasGuests();
     Places shape =
         hasGuests ? Places.ofShards(roster.shards(), roster.gridWidth()) : roster.places();
@@ -107,7 +107,7 @@ public final class Grid {
 
   /** A guest has that of its host. */
   public int place(NodeId node) {
-    NodeId owner = hasGuests && !contains(node) ? Hosts.ownerOfHome(node, shards) : node;
+    NodeId owner = hasGuests && !contains(node) ? roster.homeOf(node).owner() : node;
     return requireNonNull(places.get(owner), "not in the grid");
   }
 

@@ -12,8 +12,7 @@ import java.util.stream.Collectors;
  * owns none is a <em>guest</em> of one owner, its <em>host</em>. The host connects the guest's
  * gateway to the {@link Grid}.
  *
- * <p>Guests come and go within a routing term, and all relays must send a guest's rows the same
- * way. So its host follows from its number and the shards' owners alone.
+ * <p>The host is the owner of the guest's {@linkplain Roster#homeOf home} shard.
  *
  * @param byGuest not to be changed
  */
@@ -27,15 +26,10 @@ public record Hosts(SortedMap<NodeId, NodeId> byGuest) {
     Set<NodeId> owners = shards.stream().map(Shard::owner).collect(Collectors.toSet());
     for (Member member : roster.members()) {
       if (member.isTaker() && !owners.contains(member.id())) {
-        byGuest.put(member.id(), ownerOfHome(member.id(), shards));
+        byGuest.put(member.id(), roster.homeOf(member.id()).owner());
       }
     }
     return new Hosts(byGuest);
-  }
-
-  /** The host that a node has whenever it is a guest. */
-  static NodeId ownerOfHome(NodeId node, List<Shard> shards) {
-    return shards.get(Math.floorMod(node.number(), shards.size())).owner();
   }
 
   public boolean isGuest(NodeId node) {

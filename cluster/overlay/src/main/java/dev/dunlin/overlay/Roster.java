@@ -18,7 +18,7 @@ import java.util.Optional;
  *     standby
  * @param nextNodeNumber no id is used twice
  * @param shardsPerNode about how many shards each member is to own, as the cluster grows
- * @param routing the roster since which the shards have had the same owners. See {@link Terms}
+ * @param routingTerms see {@link Terms}
  * @param resting members that have long been down and hold nothing. They have no vote until they
  *     return
  * @param large takes the place of {@code shardsPerNode} in a large cluster
@@ -34,7 +34,7 @@ public record Roster(
     Places places,
     int shardsPerNode,
     Histories histories,
-    long routing,
+    Routing routingTerms,
     Descent descent,
     List<NodeId> resting,
     LargeLayout large,
@@ -59,7 +59,7 @@ public record Roster(
         Places.of(members, gridWidth),
         shards.size() / Math.max(1, members.size()),
         Histories.FIRST,
-        0,
+        Routing.of(0),
         Descent.NONE,
         List.of(),
         LargeLayout.grownFrom(shards.size() / Math.max(1, members.size())),
@@ -79,14 +79,14 @@ public record Roster(
         places,
         shardsPerNode,
         histories,
-        routing,
+        routingTerms,
         descent,
         resting,
         layout,
         levels);
   }
 
-  Roster with(List<Shard> termed, long routingTerm) {
+  Roster with(List<Shard> termed, Routing terms) {
     return new Roster(
         cluster,
         number,
@@ -98,7 +98,7 @@ public record Roster(
         places,
         shardsPerNode,
         histories,
-        routingTerm,
+        terms,
         descent,
         resting,
         large,
@@ -117,7 +117,7 @@ public record Roster(
         places,
         shardsPerNode,
         histories,
-        routing,
+        routingTerms,
         next,
         resting,
         large,
@@ -136,7 +136,7 @@ public record Roster(
         places,
         shardsPerNode,
         histories,
-        routing,
+        routingTerms,
         descent,
         resting,
         large,
@@ -156,11 +156,26 @@ public record Roster(
         places,
         shardsPerNode,
         histories,
-        routing,
+        routingTerms,
         descent,
         Lists.concat(resting, List.of(node)),
         large,
         levels);
+  }
+
+  /** The term of the exchanges. */
+  public long routing() {
+    return routingTerms.term();
+  }
+
+  /** The term of requests, and of guests' sessions. Each routing term begins one. */
+  public long requests() {
+    return routingTerms.requests();
+  }
+
+  /** Where there are guests, the shard at whose place a node's rows arrive. */
+  public Shard homeOf(NodeId node) {
+    return routingTerms.homeOf(node, shards);
   }
 
   /** Whether members that own no shard serve clients too, through their {@link Hosts}. */

@@ -7,12 +7,13 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** The binary form of a roster. Equal rosters give equal bytes. */
 public final class RosterCodec {
   private static final int FORMAT_VERSION = 7;
 
-  /** Its shards have no witnesses, and it has no levels. */
+  /** Its shards have no witnesses, it has no levels, and its routing term is that of requests. */
   private static final int FORMAT_8_VERSION = 6;
 
   /** Its members are never spent, and those that are down have no last process. */
@@ -47,6 +48,11 @@ public final class RosterCodec {
         .writeLong(roster.histories().pendingSince().orElse(0))
         .writeLong(roster.histories().lastOfFormat4())
         .writeLong(roster.routing())
+        .writeLong(roster.requests())
+        .writeMap(
+            roster.routingTerms().homes(),
+            RosterCodec::writeNode,
+            (index, to) -> to.writeInt(index))
         .writeLong(roster.descent().since())
         .writeList(
             roster.descent().revivals(),
@@ -88,13 +94,23 @@ public final class RosterCodec {
         isReleased
             ? new Histories(List.of(), OptionalLong.empty(), number)
             : readHistories(in, version),
-        isReleased ? 0 : in.readLong(),
+        isReleased ? Routing.of(0) : readRouting(in, version),
         version >= FORMAT_6_VERSION ? readDescent(in) : Descent.NONE,
         version >= FORMAT_6_VERSION ? readNodes(in) : List.of(),
         version >= FORMAT_7_VERSION
             ? new LargeLayout(in.readInt(), in.readInt(), in.readInt())
             : LargeLayout.grownFrom(shardsPerNode),
         version > FORMAT_8_VERSION ? new Levels(in.readInt(), readNodes(in)) : Levels.FIRST);
+  }
+
+  private static Routing readRouting(WireReader in, int version) {
+    long term = in.readLong();
+    return version <= FORMAT_8_VERSION
+        ? Routing.of(term)
+        : new Routing(
+            term,
+            in.readLong(),
+            new TreeMap<>(in.readMap(each -> new NodeId(each.readInt()), WireReader::readInt)));
   }
 
   private static Descent readDescent(WireReader in) {

@@ -24,7 +24,9 @@ public final class Runners {
       for (NodeId node : shard.group()) {
         if (hosts.isGuest(node) && !roster.isSlow(node)) {
           shardsBySpare.merge(
-              node, shard, (one, other) -> byNeedOf(node).compare(other, one) > 0 ? other : one);
+              node,
+              shard,
+              (one, other) -> byNeedOf(node, roster).compare(other, one) > 0 ? other : one);
         }
       }
     }
@@ -53,10 +55,12 @@ public final class Runners {
   }
 
   /** Of several shards, a node runs the one that it is likeliest to own next. */
-  private static Comparator<Shard> byNeedOf(NodeId node) {
+  private static Comparator<Shard> byNeedOf(NodeId node, Roster roster) {
     return Comparator.<Shard, Boolean>comparing(
             shard -> shard.successor().equals(Optional.of(node)))
         .thenComparing(shard -> shard.complete().contains(node))
+        .thenComparing(
+            shard -> !roster.routingTerms().homes().isEmpty() && shard.equals(roster.homeOf(node)))
         .thenComparing(shard -> shard.standby().equals(Optional.of(node)));
   }
 }

@@ -2,9 +2,11 @@ package dev.dunlin.overlay;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -12,11 +14,14 @@ import java.util.stream.Collectors;
 /**
  * Decides which work a new roster ends. All other work goes on as if there had been no roster.
  *
- * <p>A shard's {@linkplain Shard#term term} fences its log, and the roster's {@linkplain
- * Roster#routing routing term} fences what owners and their guests send each other. No guest has a
- * part in ending that. Each is the number of the roster that began it. So a message belongs to the
- * present term if it was sent under that roster or a later one, and a node that has skipped rosters
- * can still tell whether a term is its own.
+ * <p>A shard's {@linkplain Shard#term term} fences its log. The {@linkplain Roster#requests request
+ * term} fences what gateways and owners send each other, and the {@linkplain Roster#routing routing
+ * term} fences the exchanges. Where there are guests, all runners of a shard take part in those and
+ * resend what is lost, so they go on while an owner gives way to a spare.
+ *
+ * <p>Each is the number of the roster that began it. So a message belongs to the present term if it
+ * was sent under that roster or a later one, and a node that has skipped rosters can still tell
+ * whether a term is its own.
  */
 public final class Terms {
   /** A message between two nodes may be lost. If they are the same, so may all of that node's. */
@@ -33,37 +38,72 @@ public final class Terms {
     Map<ShardId, Shard> earlier =
         before.shards().stream().collect(Collectors.toMap(Shard::id, Function.identity()));
     Set<NodeId> owners = ownersOf(after);
-
+    List<Loss> ownersLosses = losses.stream().filter(loss -> loss.isAmong(owners)).toList();
     boolean keepsLogs = before.histories().equals(after.histories());
+    boolean keepsRequests = ownersLosses.isEmpty();
     boolean keepsRouting =
         keepsLogs
             && before.isActive()
             && after.isActive()
-            && before.places().equals(after.places())
             && before.hasGuests() == after.hasGuests()
-            && losses.stream().noneMatch(loss -> loss.isAmong(owners));
-    Shard[] shards = new Shard[after.shards().size()];
-    for (int index = 0; index < shards.length; index++) {
-      Shard shard = after.shards().get(index);
+            && (after.hasGuests() || before.places().equals(after.places()))
+            && ownersLosses.stream().noneMatch(loss -> endsRouting(loss, after));
+
+    List<Shard> shards = new ArrayList<>();
+    for (Shard shard : after.shards()) {
       Shard old = earlier.get(shard.id());
       if (old != null && keepsLogs && keepsTerm(before, old, after, shard, losses)) {
-        shards[index] = shard.inTerm(old.term());
+        shards.add(shard.inTerm(old.term()));
       } else {
-        shards[index] = shard.inTerm(after.number());
+        shards.add(shard.inTerm(after.number()));
+        boolean keepsOwner = old != null && old.owner().equals(shard.owner());
+        keepsRequests &= keepsOwner;
         // An owner that is not complete may yet find a better log than the one that it has run.
         keepsRouting &=
             old != null
-                && old.owner().equals(shard.owner())
+                && (keepsOwner || keepsPlace(before, old, after, shard))
+                && old.complete().contains(old.owner())
                 && old.complete().contains(shard.owner())
                 && shard.complete().contains(shard.owner());
       }
     }
-    return after.with(List.of(shards), keepsRouting ? before.routing() : after.number());
+    if (keepsRouting) {
+      Routing routing = before.routingTerms();
+      return after.with(
+          List.copyOf(shards), keepsRequests ? routing : routing.withRequests(after.number()));
+    }
+    // Each owner reports where its log ends, so no spare of the last term may still lead that.
+    shards.replaceAll(
+        shard -> shard.witnesses().quorum() > 0 ? shard.inTerm(after.number()) : shard);
+    return after.with(List.copyOf(shards), Routing.begunBy(after));
+  }
+
+  /** Only runners that have spares keep what they have sent. A node may have lost that too. */
+  private static boolean endsRouting(Loss loss, Roster roster) {
+    return !roster.hasGuests() || loss.one().equals(loss.other());
+  }
+
+  /**
+   * Whether the new owner has been a spare at the old one's place, and no place gains or loses a
+   * shard or a node's rows. If it finds that it cannot go on, it asks for a new term.
+   */
+  private static boolean keepsPlace(Roster before, Shard old, Roster after, Shard shard) {
+    return before.hasGuests()
+        && ownsOne(before, old.owner())
+        && ownsOne(after, shard.owner())
+        && before.homeOf(old.owner()).equals(old)
+        && before.homeOf(shard.owner()).equals(old)
+        && Runners.of(before).shardOf(shard.owner()).equals(Optional.of(old));
+  }
+
+  private static boolean ownsOne(Roster roster, NodeId node) {
+    return roster.shards().stream().filter(shard -> shard.owner().equals(node)).count() == 1;
   }
 
   /** Whether all work that a loss under roster {@code number} may have hit has ended since. */
   public static boolean areRenewed(Roster roster, Loss loss, long number) {
-    return (roster.routing() > number || !loss.isAmong(ownersOf(roster)))
+    long term = endsRouting(loss, roster) ? roster.routing() : roster.requests();
+    return (term > number || !loss.isAmong(ownersOf(roster)))
         && roster.shards().stream()
             .allMatch(shard -> shard.term() > number || !loss.isAmong(shard.logHolders()));
   }

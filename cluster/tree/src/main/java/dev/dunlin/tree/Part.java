@@ -17,6 +17,14 @@ sealed interface Part {
   /** Any one thread may call this, once. */
   List<Fragment> open();
 
+  static long bytesOf(List<Part> parts) {
+    long bytes = 0;
+    for (Part part : parts) {
+      bytes += part.bytes();
+    }
+    return bytes;
+  }
+
   static Part of(List<Fragment> fragments) {
     return fragments.isEmpty() ? EMPTY : new Decoded(fragments);
   }

@@ -4,12 +4,15 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.cursors.IntObjectCursor;
+import com.carrotsearch.hppc.cursors.LongObjectCursor;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds that are open at a node, and one bit for each that is finished and not forgotten. */
 final class Rounds {
-  private final int coverCount;
+  private final Station station;
+  private final Consumer<Round> opened;
   private final IntObjectHashMap<Route> routes = new IntObjectHashMap<>();
   private long epochMin = Long.MIN_VALUE;
 
@@ -20,8 +23,9 @@ final class Rounds {
     final LongLongHashMap finished = new LongLongHashMap();
   }
 
-  Rounds(int coverCount) {
-    this.coverCount = coverCount;
+  Rounds(Station station, Consumer<Round> opened) {
+    this.station = station;
+    this.opened = opened;
   }
 
   /** The round, which this opens if need be, or null if it is finished or forgotten. */
@@ -36,8 +40,9 @@ final class Rounds {
     }
     Round round = state.open.get(epoch);
     if (round == null && (state.finished.get(word(epoch)) & bit(epoch)) == 0) {
-      round = new Round(route, epoch, coverCount);
+      round = new Round(route, epoch, station);
       state.open.put(epoch, round);
+      opened.accept(round);
     }
     return round;
   }
@@ -50,17 +55,27 @@ final class Rounds {
     }
   }
 
-  /** The first later epoch in which one of some routes has an open round, or the largest number. */
+  /**
+   * The first later epoch in which one of some routes has an undelivered round, or the largest
+   * number.
+   */
   long firstOpenAfter(long epoch, IntPredicate isCounted) {
     long first = Long.MAX_VALUE;
     for (IntObjectCursor<Route> route : routes) {
       if (isCounted.test(route.key)) {
-        for (long open : route.value.open.keys().toArray()) {
-          first = open > epoch ? Math.min(first, open) : first;
+        for (LongObjectCursor<Round> open : route.value.open) {
+          if (open.key > epoch && open.value.deliveredAtMillis.isEmpty()) {
+            first = Math.min(first, open.key);
+          }
         }
       }
     }
     return first;
+  }
+
+  boolean isOpen(Round round) {
+    Route state = routes.get(round.route());
+    return state != null && round.equals(state.open.get(round.epoch()));
   }
 
   boolean isForgotten(long epoch) {

@@ -15,18 +15,20 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Runners;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An owner's {@linkplain Runners spares} each have trees of their own, at the owner's places. A
  * message goes to all runners of the next place, and the first copy counts. The copies may differ
  * in their bytes, but each is all that its sources sent for its targets. An owner sends every
- * message, and takes its own part only from itself. So the owners need no spare, and a spare may
- * leave out any message.
+ * message at once, and its own part to its spares last. A spare sends a hop if that part is late.
+ * So any one live runner of each place is enough, and {@link Asks} mends what is lost.
  */
 public final class Trees {
   /** What the trees ask of their node. */
@@ -76,7 +78,7 @@ public final class Trees {
       return section;
     }
 
-    /** The clock by which {@link #cameLast} is timed. */
+    /** A clock that stands still while this node is paused. */
     default long nowMillis() {
       return 0;
     }
@@ -89,20 +91,16 @@ public final class Trees {
 
     void send(NodeId to, byte[] message);
 
-    /**
-     * Whether a route's rounds end at every runner, and not only at owners. Any thread may call.
-     */
-    default boolean isForShards(int route) {
+    /** Whether to send a spare a message that it has not asked for. */
+    default boolean feeds(NodeId spare) {
       return true;
     }
 
-    /** Whether this node is an owner that has spares. Any thread may call. */
-    default boolean hasSpares() {
-      return false;
-    }
+    /** Only trees of a cluster with guests call this. */
+    void schedule(long millis, Runnable task);
 
-    /** Sends a message to the spares of an owner, which may be this node. */
-    default void sendToSpares(NodeId owner, byte[] message) {}
+    /** A round that this owner needs can never end in this routing term. */
+    void lost(int route, long epoch);
 
     /** An exchange message that was taken cannot be read, so its round will never end. */
     void malformed(NodeId from, MalformedException why);
@@ -128,125 +126,138 @@ public final class Trees {
 
   private static final int SPARE_PART_OF_BOUND = 4;
 
-  /** The owner whose places these are. */
-  private final NodeId self;
-
-  private final boolean isSpare;
-  private final int ownPlace;
-  private final Ring ring;
+  private final Crew crew;
+  private final Station station;
   private final Grid grid;
   private final Offload offload;
   private final Outbox out;
   private final Map<ShardId, Integer> owned = new HashMap<>();
-
-  /** The places that this node hosts, in order. */
-  private final int[] hosted;
-
-  /** For each of those and each hop, the digits from which exchange messages come, in order. */
-  private final int[][][] sourceDigits;
-
-  /** For each of those and each hop, how it sorts the rows that it sends. */
-  private final HopBuckets[][] buckets;
-
   private final Delivery nothing;
   private final Rounds rounds;
+  private final Hedges hedges;
+
+  /** Null where there are no guests. There a lost message takes a new routing term. */
+  private final @Nullable Asks asks;
+
   private final Folder folder = new Folder();
 
-  /** The trees of an owner. */
-  public Trees(NodeId self, Ring ring, Grid grid, Offload offload, Outbox out) {
-    this(self, false, ring, grid, offload, out);
-  }
-
-  /** The trees of one of an owner's spares. Its deliveries are for all that owner's shards. */
-  public static Trees ofSpare(NodeId owner, Ring ring, Grid grid, Offload offload, Outbox out) {
-    return new Trees(owner, true, ring, grid, offload, out);
-  }
-
-  private Trees(NodeId self, boolean isSpare, Ring ring, Grid grid, Offload offload, Outbox out) {
-    this.isSpare = isSpare;
+  /** {@code self} is an owner, or a spare. A spare's deliveries are for all its owner's shards. */
+  public Trees(NodeId self, Ring ring, Grid grid, Racing racing, Offload offload, Outbox out) {
     this.offload = offload;
-    this.self = self;
-    this.ring = ring;
     this.grid = grid;
     this.out = out;
-    ownPlace = grid.place(self);
-    for (Shard shard : ring.ownedBy(self)) {
+    crew = new Crew(self, ring.roster(), grid, racing);
+    NodeId owner = Runners.of(ring.roster()).shardOf(self).map(Shard::owner).orElse(self);
+    for (Shard shard : ring.ownedBy(owner)) {
       owned.put(shard.id(), owned.size());
     }
     check(!owned.isEmpty(), "a node with no shard would never send its parcels");
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
-    hosted = grid.placesHostedBy(self).stream().mapToInt(place -> place).toArray();
-    sourceDigits = new int[hosted.length][grid.hops()][];
-    buckets = new HopBuckets[hosted.length][grid.hops()];
-    for (int index = 0; index < hosted.length; index++) {
-      int place = hosted[index];
-      Arrays.setAll(buckets[index], hop -> new HopBuckets(ring, grid, place, hop));
-      Arrays.setAll(
-          sourceDigits[index],
-          hop ->
-              IntStream.range(0, grid.radix(hop))
-                  .filter(digit -> grid.hasSource(grid.withDigit(place, hop, digit), hop))
-                  .toArray());
-    }
-    rounds = new Rounds(1 + hosted.length * grid.hops());
+    station = new Station(owner, ring, grid);
+    rounds = new Rounds(station, this::opened);
+    hedges = new Hedges(racing.hedgeMillis(), out, this::release);
+    asks = ring.roster().hasGuests() ? new Asks(station, rounds, crew, out, this::release) : null;
+  }
+
+  /** Takes a later roster of the routing term, under which this node runs the same places. */
+  public void adopt(Roster roster, Grid next) {
+    crew.adopt(roster, next);
   }
 
   /**
-   * Every owned shard calls this once for a route and epoch, with no sections if it has none. A
-   * spare may call it at any time, or never.
+   * The last roster has made this spare the owner.
+   *
+   * @param finished its shard needs no round up to this epoch
+   * @param silentThrough its shard sends in every later epoch
+   */
+  public void promoted(long finished, long silentThrough) {
+    requireNonNull(asks).promoted(finished, silentThrough);
+    hedges.releaseAll();
+  }
+
+  /** Asks for all that its rounds lack, since an owner has gone or has lost messages. */
+  public void askNow() {
+    if (asks != null) {
+      asks.askNow();
+    }
+  }
+
+  /**
+   * Every owned shard calls this for a route and epoch, with no sections if it has none. A spare
+   * may call it at any time, or never, and may call it again once it is the owner.
    */
   public void send(ShardId source, int route, long epoch, List<Section> sections) {
+    boolean mayRepeat = asks != null;
     Round round = rounds.open(route, epoch);
     if (round == null) {
-      check(isSpare || rounds.isForgotten(epoch), "a shard sent in a finished epoch");
+      check(mayRepeat || rounds.isForgotten(epoch), "a shard sent in a finished epoch");
       return;
     }
-    Cover leaf = round.cover(0, owned.size());
+    Cover leaf = round.leaf(owned.size());
     boolean first = leaf.add(requireNonNull(owned.get(source)), Part.ofSections(sections));
-    check(first || isSpare, "a shard sent twice on route %d in epoch %d", route, epoch);
+    check(first || mayRepeat, "a shard sent twice on route %d in epoch %d", route, epoch);
     if (first && leaf.isExact()) {
-      forward(round, 0, ownPlace, leaf.take());
+      forward(round, station.stop(station.ownPlace, 0), leaf.take());
     }
   }
 
   /**
-   * Takes an exchange message. One that is repeated, late, or of another routing term changes
-   * nothing.
+   * Takes a message of another node's trees. One that is repeated, late, or of another routing term
+   * changes nothing.
    *
    * @throws MalformedException if it cannot be read, or is not for this node
    */
   public void receive(NodeId from, WireReader message) {
     ExchangeMessageName name = ExchangeMessageName.read(message);
-
-    if (name.routing() != ring.roster().routing()) {
+    if (name.routing() != crew.routing) {
       return;
     }
+    if (asks != null && name.hop() == Asks.ASK) {
+      asks.answer(from, message.readList(in -> vetted(ExchangeMessageName.read(in))));
+    } else if (asks != null && name.hop() == Asks.GONE) {
+      asks.noteGone(from, message.readList(in -> vetted(ExchangeMessageName.read(in))));
+    } else {
+      receiveRows(from, vetted(name), message);
+    }
+  }
+
+  private ExchangeMessageName vetted(ExchangeMessageName name) {
     require(name.hop() >= 0 && name.hop() < grid.hops(), "a parcel has made too many hops");
-    int radix = grid.radix(name.hop());
-    int place = name.source() / radix * grid.stride(name.hop() + 1) + name.target();
-    int index = Arrays.binarySearch(hosted, place);
-    if (index < 0 && isSpare) {
+    require(name.source() >= 0 && name.target() >= 0, "a parcel is misaddressed");
+    return name;
+  }
+
+  private void receiveRows(NodeId from, ExchangeMessageName name, WireReader message) {
+    int place = name.to(grid);
+    if (!station.hosts(place) && asks != null) {
       // The sender's roster has this node run another shard.
       return;
     }
-    require(
-        index >= 0
-            && Arrays.binarySearch(sourceDigits[index][name.hop()], name.source() % radix) >= 0,
-        "a parcel is misaddressed");
+    require(station.hosts(place), "a parcel is misaddressed");
+    Station.Stop stop = station.stop(place, name.hop());
+    int digit = name.source() % grid.radix(name.hop());
+    int index = station.sourceIndex(stop, digit);
+    require(index >= 0, "a parcel is misaddressed");
     Round round = rounds.open(name.route(), name.epoch());
-    int digit = name.source() % radix;
-    if (round != null && !hasPart(round, name.hop(), place, digit)) {
+    if (round == null) {
+      return;
+    }
+    int source = station.across(stop, digit);
+    if (station.hosts(source)) {
+      hedges.noteSentByMate(round, station.stop(source, name.hop()));
+    }
+    if (!round.cover(stop).has(index)) {
       Part part = partOf(from, name.hop(), message);
       if (round.hear()) {
         out.heard(name.route(), name.epoch());
       }
-      arrive(round, name.hop(), place, digit, part);
+      arrive(round, stop, digit, part);
     }
   }
 
-  /** The first epoch after some other in which a round for the shards has begun and not ended. */
-  public long firstUndeliveredAfter(long epoch) {
-    return rounds.firstOpenAfter(epoch, out::isForShards);
+  /** The first epoch after some other in which a round of some routes has begun and not ended. */
+  public long firstUndeliveredAfter(long epoch, IntPredicate isCounted) {
+    return rounds.firstOpenAfter(epoch, isCounted);
   }
 
   /**
@@ -257,144 +268,162 @@ public final class Trees {
     rounds.forgetBefore(epoch);
   }
 
-  /**
-   * Takes the exchange message that has made hop {@code hop} to a place, from the one with {@code
-   * digit}.
-   */
-  private void arrive(Round round, int hop, int place, int digit, Part part) {
-    int[] digits = sourceDigits[Arrays.binarySearch(hosted, place)][hop];
-    Cover cover = coverOf(round, hop, place);
-    if (!cover.add(Arrays.binarySearch(digits, digit), part)) {
+  private void opened(Round round) {
+    if (asks != null) {
+      asks.opened(round);
+    }
+  }
+
+  /** Takes the exchange message that has come to a stop, from the place with {@code digit}. */
+  private void arrive(Round round, Station.Stop stop, int digit, Part part) {
+    Cover cover = round.cover(stop);
+    if (!cover.add(station.sourceIndex(stop, digit), part)) {
       return;
     }
-    if (hop == 0 && place == ownPlace && digits.length > 1) {
-      timeFirstHop(round, cover, digit);
+    if (stop.hop() == 0
+        && stop.place() == station.ownPlace
+        && station.sourceDigits(stop).length > 1) {
+      timeFirstHop(round, stop, cover, digit);
     }
     if (!cover.isExact()) {
       return;
     }
-    if (hop + 1 < grid.hops()) {
-      forward(round, hop + 1, place, cover.take());
-    } else {
+    List<Part> parts = cover.take();
+    if (stop.hop() + 1 < grid.hops()) {
+      forward(round, station.stop(stop.place(), stop.hop() + 1), parts);
+      return;
+    }
+    round.deliveredAtMillis = OptionalLong.of(out.nowMillis());
+    if (asks == null) {
       // Every other cover here feeds this one, so all of them are done too.
       rounds.finish(round);
-      withRows(
-          cover.take(),
-          lanes -> {
-            Delivery delivery = delivery(lanes);
-            return () -> out.deliver(round.route(), round.epoch(), delivery);
-          });
+    } else {
+      asks.delivered(round);
     }
+    withRows(
+        Part.bytesOf(parts),
+        () -> Cover.merge(parts),
+        lanes -> {
+          Delivery delivery = delivery(lanes);
+          return () -> out.deliver(round.route(), round.epoch(), delivery);
+        });
   }
 
-  private Cover coverOf(Round round, int hop, int place) {
-    int index = Arrays.binarySearch(hosted, place);
-    return round.cover(1 + index * grid.hops() + hop, sourceDigits[index][hop].length);
-  }
-
-  private boolean hasPart(Round round, int hop, int place, int digit) {
-    int[] digits = sourceDigits[Arrays.binarySearch(hosted, place)][hop];
-    return coverOf(round, hop, place).has(Arrays.binarySearch(digits, digit));
-  }
-
-  private void timeFirstHop(Round round, Cover cover, int digit) {
+  private void timeFirstHop(Round round, Station.Stop stop, Cover cover, int digit) {
     if (cover.lacksOne()) {
       round.lacksOneSinceMillis = out.nowMillis();
-    } else if (cover.isExact() && digit != grid.digit(ownPlace, 0)) {
+    } else if (cover.isExact() && digit != station.ownDigit(stop)) {
       out.cameLast(
-          grid.host(grid.withDigit(ownPlace, 0, digit)),
+          crew.ownerAt(station.across(stop, digit)),
           round.route(),
           round.epoch(),
           out.nowMillis() - round.lacksOneSinceMillis);
     }
   }
 
-  /** Merges some parts and works on their rows, on any thread, and then runs what that returns. */
-  private void withRows(List<Part> parts, Function<List<LaneRows>, Runnable> work) {
-    long bytes = 0;
-    for (Part part : parts) {
-      bytes += part.bytes();
-    }
+  /** Merges some rows and works on them, on any thread, and then runs what that returns. */
+  private void withRows(
+      long bytes, Supplier<List<LaneRows>> rows, Function<List<LaneRows>, Runnable> work) {
     offload.run(
         bytes,
         () -> {
           try {
-            return work.apply(Cover.merge(parts));
+            return work.apply(rows.get());
           } catch (Part.Unreadable unreadable) {
             return () -> out.malformed(unreadable.sender, unreadable.why);
           }
         });
   }
 
-  private void forward(Round round, int hop, int place, List<Part> parts) {
-    boolean isOwnPlace = isSpare && place == ownPlace;
-    if (isOwnPlace && hop == grid.hops() - 1 && !out.isForShards(round.route())) {
-      rounds.finish(round);
-    }
-    // An owner sends its own part last. If a spare has that, the race for this hop is over.
-    if (!isOwnPlace || !hasPart(round, hop, place, grid.digit(place, hop))) {
-      withRows(parts, lanes -> pack(round, hop, place, lanes));
+  private void forward(Round round, Station.Stop stop, List<Part> parts) {
+    Outgoing outgoing = new Outgoing(round, stop, parts, out.nowMillis());
+    round.put(outgoing);
+    if (crew.isSpare()) {
+      hedges.hold(outgoing);
+    } else {
+      release(outgoing);
     }
   }
 
+  private void release(Outgoing held) {
+    withRows(held.bytes(), held.takeRows(), lanes -> pack(held, lanes));
+  }
+
   /** Makes a hop's exchange messages, and returns what sends them. */
-  private Runnable pack(Round round, int hop, int place, List<LaneRows> lanes) {
+  private Runnable pack(Outgoing outgoing, List<LaneRows> lanes) {
+    Station.Stop stop = outgoing.stop;
     List<Runnable> sends = new ArrayList<>();
-    int ownDigit = grid.digit(place, hop);
-    int radix = grid.radix(hop);
+    int radix = grid.radix(stop.hop());
+    byte[][] messages = new byte[radix][];
     try (Scatter scatter = Scatter.borrow(radix)) {
-      Split split = fittingSplit(round.route(), hop, place, lanes, scatter);
+      Split split = fittingSplit(outgoing.round.route(), stop, lanes, scatter);
       if (split == null) {
-        return () -> {};
+        return () -> outgoing.putBack(lanes);
       }
       split.encode();
       // Starting after its own digit, each node sends in another order, and to itself last.
       for (int step = 1; step <= radix; step++) {
-        int digit = (ownDigit + step) % radix;
-        if (grid.hasTarget(grid.withDigit(place, hop, digit), hop)) {
-          sends.add(packWay(round, hop, place, digit, split));
+        int digit = (station.ownDigit(stop) + step) % radix;
+        if (grid.hasTarget(station.across(stop, digit), stop.hop())) {
+          sends.add(packWay(outgoing, digit, split, messages));
         }
       }
     }
-    return () -> sends.forEach(Runnable::run);
-  }
-
-  private Runnable packWay(Round round, int hop, int place, int digit, Split split) {
-    int next = grid.withDigit(place, hop, digit);
-    NodeId host = grid.host(next);
-    boolean isForSpares = hop < grid.hops() - 1 || out.isForShards(round.route());
-    if (!host.equals(self)) {
-      byte[] message = seal(round, hop, place, digit, split);
-      return () -> {
-        out.send(host, message);
-        if (isForSpares) {
-          out.sendToSpares(host, message);
-        }
-      };
-    }
-    byte[] copy = isForSpares && out.hasSpares() ? seal(round, hop, place, digit, split) : null;
-    Part own =
-        next == place
-            ? Part.of(split.ownFragments())
-            : partOf(self, hop, new WireReader(WireWriter.encode(to -> split.write(digit, to))));
     return () -> {
-      if (copy != null) {
-        out.sendToSpares(self, copy);
+      if (asks != null) {
+        outgoing.keep(messages);
       }
-      arrive(round, hop, next, grid.digit(place, hop), own);
+      sends.forEach(Runnable::run);
     };
   }
 
-  private byte[] seal(Round round, int hop, int place, int digit, Split split) {
-    int next = grid.withDigit(place, hop, digit);
+  private Runnable packWay(Outgoing outgoing, int digit, Split split, byte[][] messages) {
+    Station.Stop stop = outgoing.stop;
+    int next = station.across(stop, digit);
+    if (!station.hosts(next)) {
+      messages[digit] = seal(outgoing, digit, split);
+      return () -> {
+        out.send(crew.ownerAt(next), messages[digit]);
+        sendToSpares(next, messages[digit]);
+      };
+    }
+    boolean isCopied = asks != null && !crew.isSpare();
+    if (isCopied) {
+      messages[digit] = seal(outgoing, digit, split);
+    }
+    Part own =
+        next == stop.place()
+            ? Part.of(split.ownFragments())
+            : partOf(
+                crew.self,
+                stop.hop(),
+                new WireReader(WireWriter.encode(to -> split.write(digit, to))));
+    return () -> {
+      if (isCopied) {
+        sendToSpares(next, messages[digit]);
+      }
+      arrive(outgoing.round, station.stop(next, stop.hop()), station.ownDigit(stop), own);
+    };
+  }
+
+  private void sendToSpares(int place, byte[] message) {
+    for (NodeId spare : crew.sparesAt(place)) {
+      if (out.feeds(spare)) {
+        out.send(spare, message);
+      }
+    }
+  }
+
+  private byte[] seal(Outgoing outgoing, int digit, Split split) {
+    Station.Stop stop = outgoing.stop;
     ExchangeMessageName name =
-        new ExchangeMessageName(
-            round.route(),
-            round.epoch(),
-            ring.roster().routing(),
-            hop,
-            place / grid.stride(hop),
-            next % grid.stride(hop + 1));
+        ExchangeMessageName.of(
+            outgoing.round,
+            crew.routing,
+            grid,
+            stop.hop(),
+            stop.place(),
+            station.across(stop, digit));
     return out.seal(message -> {
       name.write(message);
       split.write(digit, message);
@@ -410,8 +439,10 @@ public final class Trees {
 
   /** Null on a spare if the owner may have to drop rows. Every receiver is then to hear of that. */
   private @Nullable Split fittingSplit(
-      int route, int hop, int place, List<LaneRows> lanes, Scatter scatter) {
-    Split split = splitByNextPlace(route, hop, place, lanes, scatter);
+      int route, Station.Stop stop, List<LaneRows> lanes, Scatter scatter) {
+    int hop = stop.hop();
+    boolean isSpare = crew.isSpare();
+    Split split = splitByNextPlace(route, stop, lanes, scatter);
     // What a node's shards send to its own is in its memory already.
     int messageCount = grid.radix(hop) - (hop == 0 ? 1 : 0);
     if (lanes.isEmpty() || messageCount == 0) {
@@ -426,19 +457,18 @@ public final class Trees {
     }
     List<List<Section>> exchangeMessages = split.sectionsByWay();
     if (hop == 0) {
-      exchangeMessages.remove(grid.digit(place, hop));
+      exchangeMessages.remove(station.ownDigit(stop));
     }
     return out.relieve(split.sections(), exchangeMessages, bytesMax)
         .map(fewer -> fewer.stream().map(LaneRows::of).toList())
-        .map(fewer -> splitByNextPlace(route, hop, place, fewer, scatter))
+        .map(fewer -> splitByNextPlace(route, stop, fewer, scatter))
         .orElse(split);
   }
 
   private Split splitByNextPlace(
-      int route, int hop, int place, List<LaneRows> lanes, Scatter scatter) {
-    Split split =
-        new Split(
-            buckets[Arrays.binarySearch(hosted, place)][hop], grid.digit(place, hop), scatter);
+      int route, Station.Stop stop, List<LaneRows> lanes, Scatter scatter) {
+    int hop = stop.hop();
+    Split split = new Split(station.buckets(stop), station.ownDigit(stop), scatter);
     for (LaneRows merged : lanes) {
       LaneRows lane = folder.fold(route, hop, merged);
       if (lane.size() == 0) {

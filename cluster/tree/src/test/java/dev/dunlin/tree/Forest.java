@@ -13,6 +13,7 @@ import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Runners;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
@@ -34,14 +35,17 @@ final class Forest {
 
   record Key(NodeId node, int route, long epoch) {}
 
-  private static final int FIRST_SPARE = 10_000;
+  static final Racing RACING = new Racing(5, 40, 1 << 20);
+
+  private record Timer(long atMillis, Runnable task) {}
 
   final Roster roster;
   final Ring ring;
   final Map<NodeId, Trees> trees = new LinkedHashMap<>();
   final Map<Key, Trees.Delivery> delivered = new LinkedHashMap<>();
-  final Map<NodeId, Trees> spares = new LinkedHashMap<>();
-  final Map<Key, Trees.Delivery> deliveredToSpares = new LinkedHashMap<>();
+  final List<NodeId> stranded = new ArrayList<>();
+  private final List<Timer> timers = new ArrayList<>();
+  private long nowMillis;
   Predicate<Message> isLost = _ -> false;
   final Set<Key> heard = new HashSet<>();
   final List<NodeId> unreadableFrom = new ArrayList<>();
@@ -52,8 +56,34 @@ final class Forest {
     this(nodes, 0, shardsPerNode, width, rosterNumber);
   }
 
-  /** {@code idle} more members, at random places, own no shard. */
   Forest(int nodes, int idle, int shardsPerNode, int width, long rosterNumber) {
+    this(rosterOf(nodes, idle, shardsPerNode, width, rosterNumber));
+  }
+
+  /** Each owner and each spare has trees. */
+  Forest(Roster roster) {
+    this.roster = roster;
+    ring = new Ring(roster);
+    Grid grid = new Grid(roster);
+    Runners runners = Runners.of(roster);
+    for (Member member : roster.members()) {
+      NodeId self = member.id();
+      NodeId owner = runners.shardOf(self).map(Shard::owner).orElse(self);
+      if (grid.contains(owner)) {
+        List<NodeId> neighbours = new ArrayList<>(grid.neighbours(owner));
+        if (roster.hasGuests()) {
+          neighbours.add(owner);
+          List.copyOf(neighbours).forEach(node -> neighbours.addAll(runners.sparesOf(node)));
+        }
+        trees.put(
+            self, new Trees(self, ring, grid, RACING, Offload.NONE, outbox(self, neighbours)));
+      }
+    }
+  }
+
+  /** {@code idle} more members, at random places, own no shard. */
+  private static Roster rosterOf(
+      int nodes, int idle, int shardsPerNode, int width, long rosterNumber) {
     List<Member> members =
         IntStream.range(0, nodes + idle)
             .mapToObj(i -> new Member(new NodeId(2 * i + 5), "n:" + i, "m" + i, ""))
@@ -71,33 +101,22 @@ final class Forest {
             width,
             false,
             first.nextNodeNumber());
-    roster = Terms.assign(first, untermed, List.of());
-    ring = new Ring(roster);
-    Grid grid = new Grid(roster);
-    for (Member member : owners) {
-      NodeId self = member.id();
-      trees.put(
-          self, new Trees(self, ring, grid, Offload.NONE, outbox(self, grid.neighbours(self))));
+    return Terms.assign(first, untermed, List.of());
+  }
+
+  List<NodeId> owners() {
+    return roster.shards().stream().map(Shard::owner).distinct().toList();
+  }
+
+  /** Lets time pass, and delivers all messages at each step. */
+  void runFor(long millis, Random random) {
+    for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
+      drain(random);
+      List<Timer> due = timers.stream().filter(timer -> timer.atMillis() <= nowMillis).toList();
+      timers.removeAll(due);
+      due.forEach(timer -> timer.task().run());
     }
-  }
-
-  /** Gives each owner a spare, whose deliveries are kept under the owner's name. */
-  void addSpares() {
-    Grid grid = new Grid(roster);
-    for (NodeId owner : trees.keySet()) {
-      spares.put(
-          spareOf(owner),
-          Trees.ofSpare(
-              owner, ring, grid, Offload.NONE, outbox(spareOf(owner), grid.neighbours(owner))));
-    }
-  }
-
-  static NodeId spareOf(NodeId owner) {
-    return new NodeId(owner.number() + FIRST_SPARE);
-  }
-
-  void sendFromSpare(Shard shard, int route, long epoch, List<Section> sections) {
-    spares.get(spareOf(shard.owner())).send(shard.id(), route, epoch, sections);
+    drain(random);
   }
 
   void send(Shard shard, int route, long epoch, List<Section> sections) {
@@ -106,9 +125,7 @@ final class Forest {
 
   void receive(Message message) {
     if (!isLost.test(message)) {
-      trees
-          .getOrDefault(message.to(), spares.get(message.to()))
-          .receive(message.from(), new WireReader(message.bytes()));
+      trees.get(message.to()).receive(message.from(), new WireReader(message.bytes()));
     }
   }
 
@@ -146,15 +163,18 @@ final class Forest {
       }
 
       @Override
-      public boolean hasSpares() {
-        return spares.containsKey(spareOf(self));
+      public long nowMillis() {
+        return nowMillis;
       }
 
       @Override
-      public void sendToSpares(NodeId owner, byte[] message) {
-        if (!spares.isEmpty()) {
-          inFlight.add(new Message(self, spareOf(owner), message));
-        }
+      public void schedule(long millis, Runnable task) {
+        timers.add(new Timer(nowMillis + millis, task));
+      }
+
+      @Override
+      public void lost(int route, long epoch) {
+        stranded.add(self);
       }
 
       @Override
@@ -164,9 +184,7 @@ final class Forest {
 
       @Override
       public void deliver(int route, long epoch, Trees.Delivery delivery) {
-        Key key = new Key(new NodeId(self.number() % FIRST_SPARE), route, epoch);
-        Map<Key, Trees.Delivery> all = spares.containsKey(self) ? deliveredToSpares : delivered;
-        assertThat(all.put(key, delivery)).as("once").isNull();
+        assertThat(delivered.put(new Key(self, route, epoch), delivery)).as("once").isNull();
       }
     };
   }

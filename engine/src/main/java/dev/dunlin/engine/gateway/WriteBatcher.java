@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.SequencedSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;

@@ -95,14 +95,46 @@ class SparesTest {
   }
 
   @Test
-  void aSpareThatHasLostRowsStartsOverAndNoTermEnds() {
-    long routing = roster().routing();
+  void aSpareAsksForTheRowsThatItHasLost() {
     third.ignore(SparesTest::isExchange);
     console.scheduler.runFor(SECOND / 2);
+    third.ignore(_ -> false);
+    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 6 * SECOND))
+        .isFalse();
+    assertThat(third.spareLagMillis().orElseThrow()).isLessThan(100);
+  }
+
+  @Test
+  void aSpareThatHasLostRowsForGoodStartsOverAndNoTermEnds() {
+    long routing = roster().routing();
+    third.ignore(SparesTest::isExchange);
+    console.scheduler.runFor(4 * SECOND);
     third.ignore(_ -> false);
     console.awaitUntil(() -> third.spareLagMillis().isEmpty());
     console.awaitUntil(() -> third.spareLagMillis().orElse(Long.MAX_VALUE) == 0);
     assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
+  void twoOwnersDieInTurnAndTheRoutingTermGoesOn() {
+    long routing = roster().routing();
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    console.awaitUntil(() -> !standby.progress().isEmpty());
+    console.scheduler.runFor(SECOND);
+    cluster.stop(standby.machine(), Cluster.Ending.KILL);
+    console.awaitUntil(() -> !third.progress().isEmpty());
+    console.scheduler.runFor(SECOND);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
+  void aNewOwnerWhoseSpareWasRestingAsksForANewRoutingTerm() {
+    long routing = roster().routing();
+    List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.95));
+    console.awaitUntil(
+        () -> standby.spareLagMillis().isEmpty() && third.spareLagMillis().isEmpty());
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    assertThat(console.scheduler.poll(() -> roster().routing() > routing, 2 * SECOND)).isTrue();
   }
 
   @Test

@@ -168,7 +168,9 @@ public final class HostedCluster implements Cluster {
     switch (message) {
       case ToGuest.Checkpoint checkpoint -> load(checkpoint);
       case ToGuest.Barrier barrier -> {
-        // The stream of a shard that is moving here brings barriers too, and may be ahead.
+        // The host times the answer, though a spare's trees or the stream of a shard that is moving
+        // here may have brought this barrier first.
+        reportedEpoch = Math.min(reportedEpoch, barrier.epoch());
         if (barrier.epoch() == catalogHistory.current()) {
           localShards.closeEpoch(barrier.notices());
         }

@@ -9,6 +9,7 @@ import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The reads of one shard. The event loop calls these methods, which queue their work for the
@@ -19,6 +20,7 @@ public final class ShardReads {
   private final Questions questions;
   private final Sender sender;
   private final ShardFlow flow;
+  private final AtomicInteger dropsQueued = new AtomicInteger();
 
   ShardReads(Turns turns, Questions questions, Sender sender, ShardFlow flow) {
     this.turns = turns;
@@ -34,12 +36,21 @@ public final class ShardReads {
   /** As {@link #ask}, for a question that takes next to no time: it passes the queue if it can. */
   public void lookUp(Message.Ask ask, Allowance allowance) {
     turns.submitNext(() -> {
-      if (sender.isUpToDate()) {
+      if (sender.isUpToDate() && dropsQueued.get() == 0) {
         questions.lookUp(ask, allowance);
       } else {
-        // The connection that waits in the queue would drop it with the last term's questions.
+        // What waits in the queue would drop it with the last term's questions.
         ask(ask, allowance);
       }
+    });
+  }
+
+  /** Stops all reads, since a new request term has their gateways ask again. */
+  public void dropAll() {
+    dropsQueued.incrementAndGet();
+    turns.submit(() -> {
+      questions.dropAll();
+      dropsQueued.decrementAndGet();
     });
   }
 

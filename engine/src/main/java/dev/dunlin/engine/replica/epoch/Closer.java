@@ -1,20 +1,20 @@
 package dev.dunlin.engine.replica.epoch;
 
-import dev.dunlin.engine.replica.epoch.LogAppender.Request;
-import dev.dunlin.log.Entry;
-import java.util.function.BooleanSupplier;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.replica.epoch.LogAppender.Request;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import java.util.function.BooleanSupplier;
 
 /** Writes a node's logs: puts each input in an epoch, and closes the epochs as they fall due. */
 public final class Closer {
@@ -126,13 +126,13 @@ public final class Closer {
     appender.committed(shard, entry);
     writeRoute.committed(shard, entry);
     if (entry instanceof Entry.Close close && !leads(shard)) {
-      pace.closedElsewhere(close.epoch());
+      pace.closedInLog(close.epoch());
     }
   }
 
   /** Appends what has waited for the log. Call once every committed entry has been taken. */
   void appendWaiting() {
-    for (LocalShard localShard : localShards.owned()) {
+    for (LocalShard localShard : localShards.running()) {
       ShardId id = localShard.id();
       if (appender.reopens(id)) {
         expiry.forgetLogged(id);
@@ -213,7 +213,7 @@ public final class Closer {
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
     boolean due = dueAtMillis <= pace.nowMillis();
-    for (LocalShard localShard : localShards.owned()) {
+    for (LocalShard localShard : localShards.running()) {
       ShardId id = localShard.id();
       if (leads(id) && log.openEpoch(id) == current) {
         if (!due) {
@@ -233,12 +233,15 @@ public final class Closer {
         if (!isSetAside) {
           writeRoute
               .takeRecords(id, current, expiry.time())
-              .forEach(record -> appender.appendNow(id, record.encode(), () -> writeRoute.cutOff(current)));
+              .forEach(record ->
+                  appender.appendNow(id, record.encode(), () -> writeRoute.cutOff(current)));
           writeRoute
               .decline(id, current, reservations.holdsBackWrites(id))
               .ifPresent(record -> log.append(id, record.encode()));
         }
-        expiry.beforeClose(id, unfinished);
+        if (localShards.owns(id)) {
+          expiry.beforeClose(id, unfinished);
+        }
         log.closeEpoch(id);
         openEpochIn(id);
         pace.closed(current);

@@ -15,8 +15,13 @@ import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Lead;
+import dev.dunlin.engine.replica.shadow.ShardReplicas;
+import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.replica.shadow.Spares;
+import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
+import dev.dunlin.log.LogTail;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -26,7 +31,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +52,11 @@ import org.jspecify.annotations.Nullable;
  * still           in place of live, if some shard is not active: it has replayed as far as all
  *                 have closed, logs nothing, and only answers reads of that version
  * </pre>
+ *
+ * <p>A spare has no part in the handshake, and resumes once its owner has told it how that ended.
+ * It sends the same parts from its log and takes the same barriers, but a {@link Spare} feeds its
+ * shard. If a roster makes it the owner, it is {@linkplain #promote promoted} and stops for
+ * nothing.
  */
 public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
@@ -65,12 +77,27 @@ public final class Epochs {
   private final Expiry expiry;
   private final DiskFullPolicy diskFull;
   private final Handshake handshake;
-  private final Closer closer;
+
   private final WriteRoute writeRoute;
-  private final Gateways gateways;
+  private final ShardReplicas replicas;
   private final Map<ShardId, BarrierSource> sources = new LinkedHashMap<>();
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
-  private final Map<Long, Barrier> earlyBarriers = new HashMap<>();
+  private final List<LogTail> tails = new ArrayList<>();
+  private final NavigableMap<Long, Barrier> earlyBarriers = new TreeMap<>();
+  private Gateways gateways = Gateways.NONE;
+  private Closer closer;
+
+  /** Null on an owner. */
+  private @Nullable Spare spare;
+
+  /** The epoch that was open when it first led its logs in this request term. */
+  private long firstOwnEpoch;
+
+  /** A spare has sent no part from its log, and no answer, for some epochs up to this one. */
+  private long silentThrough;
+
+  private boolean isPromoted;
+  private long lastBarrier;
   private @Nullable ResumePoint start;
   private @Nullable LogApplier replay;
   private @Nullable Forwarding forwarding;
@@ -84,21 +111,22 @@ public final class Epochs {
   public Epochs(
       Ring ring,
       LocalShards localShards,
-      Spares spares,
+      ShardReplicas replicas,
       InputLog log,
       ShardWorker.ExchangeSender trees,
       Pace pace,
       InstantSource calendar,
       ResourcePressure resourcePressure,
       Straggling straggling,
-      Gateways gateways,
       Timeline timeline) {
     this.timeline = timeline;
-    this.gateways = gateways;
+
     this.straggling = straggling;
     this.ring = ring;
     this.localShards = localShards;
-    this.spares = spares;
+    this.replicas = replicas;
+    spares = replicas.spares();
+    spare = replicas.spare().orElse(null);
     this.log = log;
     exchangeSender = pace.batching(trees);
     this.pace = pace;
@@ -110,16 +138,75 @@ public final class Epochs {
     expiry = new Expiry(localShards, log, keptChanges, resourcePressure.reserveBytes());
     diskFull = new DiskFullPolicy(catalogHistory, pace, resourcePressure, expiry, keptChanges);
     handshake = new Handshake(ring, localShards, spares, log, exchangeSender);
-    writeRoute =
-        new WriteRoute(
+    writeRoute = new WriteRoute(ring, localShards, exchangeSender, this::judgesSoon);
+    closer = newCloser();
+    adopt(ring.roster());
+  }
+
+  private Closer newCloser() {
+    return new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
+  }
+
+  /** A request term begins on an owner. What the last one has not logged is dropped. */
+  public void serve(Gateways next) {
+    gateways = next;
+    writeRoute.serve(next);
+    closer = newCloser();
+    closer.setTime(expiry.time());
+    firstOwnEpoch = start == null ? 0 : Long.MAX_VALUE;
+  }
+
+  /**
+   * Goes on as the owner of the shard that it has run as a spare. Returns the last epoch in which
+   * it may have left a part unsent, or nothing if the copy lacks what nobody keeps any more.
+   */
+  public OptionalLong promote(Spare.Inheritance inheritance) {
+    LocalShard copy = localShards.owned().getFirst();
+    long keptAfter =
+        Math.max(
+            Math.max(safeCut, log.trimmedThrough(copy.id())),
+            Math.max(catalogHistory.safeCut(), catalogHistory.skippedThrough()));
+    if (start == null || copy.finished() < keptAfter) {
+      return OptionalLong.empty();
+    }
+    spare = null;
+    isPromoted = true;
+    Lead lead = inheritance.lead();
+    spares.resumed(copy, lead.resentAfter(), lead.firstLive());
+    replay =
+        new LogApplier(
             ring,
             localShards,
-            exchangeSender,
-            gateways,
-            (shard, epoch) -> replay != null && replay.hasReplayedBefore(shard, epoch));
-    closer =
-        new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
-    adopt(ring.roster());
+            log,
+            resourcePressure,
+            pace,
+            _ -> firstOwnEpoch,
+            ResumePoint.withinTerm(
+                shardCount(), safeCut, copy.finished(), catalogHistory.current()));
+    replay.inherit(copy, inheritance.forwarded(), exchangeSender);
+    writeRoute.forgetThrough(copy.finished());
+    return OptionalLong.of(Math.max(silentThrough, copy.finished()));
+  }
+
+  /** Whether another replica has trimmed a log past this node's place in it. */
+  public boolean isStranded() {
+    return tails.stream().anyMatch(LogTail::isLost) || (replay != null && replay.isStranded());
+  }
+
+  /** Whether this is a spare that could send all its shard's parts, if the owner did not. */
+  public boolean canStandIn() {
+    return spare != null && isActive && isLive() && replicas.isSpareRunning();
+  }
+
+  /** Whether a shard would judge an epoch's rows with no long wait. */
+  private boolean judgesSoon(ShardId shard, long epoch) {
+    boolean hasRunAsSpare = spare == null ? isPromoted : replicas.isSpareRunning();
+    return (replay != null && replay.hasReplayedBefore(shard, epoch))
+        || (hasRunAsSpare && !pace.isBehind(epoch - localShards.localShard(shard).closed()));
+  }
+
+  private int shardCount() {
+    return ring.roster().shards().size();
   }
 
   /** Takes a later roster of the same routing term. */
@@ -143,6 +230,14 @@ public final class Epochs {
         && finished() >= start.safeCut();
   }
 
+  /**
+   * Whether it is live, and no write of an earlier request term is still on the write route, where
+   * a later one could pass it.
+   */
+  public boolean mayServe() {
+    return isLive() && catalogHistory.current() > firstOwnEpoch;
+  }
+
   /** Whether it is live, and all of this node's shards have finished an epoch of this term. */
   public boolean hasCaughtUp() {
     return start != null && isLive() && localShards.finished() >= start.firstLive();
@@ -150,7 +245,11 @@ public final class Epochs {
 
   /** Whether the owners have just changed, and this node has yet to get back to its usual pace. */
   public boolean isInHurry() {
-    return isActive && !timeline.isOver() && timeline.elapsedMillis() < HURRY_MILLIS_MAX;
+    return isActive
+        && spare == null
+        && !isPromoted
+        && !timeline.isOver()
+        && timeline.elapsedMillis() < HURRY_MILLIS_MAX;
   }
 
   /** The version at which the cluster stands still, once this node has got there. */
@@ -182,6 +281,10 @@ public final class Epochs {
    * The last epoch that this node has finished. A shard that it inherits does not set that back.
    */
   public long finished() {
+    if (spare != null) {
+      long ownersFinished = spare.lead().map(Lead::finished).orElse(0L);
+      return Math.max(ownersFinished, localShards.running().getFirst().finished());
+    }
     return Math.max(localShards.finished(), start == null ? 0 : start.newestFinished());
   }
 
@@ -264,6 +367,9 @@ public final class Epochs {
    * Takes all shards' reports, and goes on. But if some logs are outdated, it names them and waits.
    */
   public List<ShardId> resume(List<Section> reports) {
+    if (spare != null || isPromoted) {
+      return List.of();
+    }
     ResumePoint found = ResumePoint.of(reports);
     if (!found.outdated().isEmpty()) {
       return found.outdated().stream()
@@ -283,30 +389,71 @@ public final class Epochs {
    * order.
    */
   public void allClosed(long epoch, List<Section> barrier) {
-    if (epoch >= catalogHistory.current()) {
+    if (epoch >= catalogHistory.current() - (spare == null ? 0 : 1)) {
       earlyBarriers.put(epoch, Barrier.of(barrier));
     }
   }
 
   /** Takes the writes that all logs have forwarded in an epoch, for each of this node's shards. */
   public void writesArrived(long epoch, List<List<Section>> byShard) {
+    if (start == null) {
+      silentThrough = Math.max(silentThrough, epoch);
+    }
     for (int index = 0; index < byShard.size(); index++) {
-      Forwarded rows = new Forwarded(localShards.owned().get(index).id(), byShard.get(index));
+      Forwarded rows = new Forwarded(localShards.running().get(index).id(), byShard.get(index));
       writeRoute.arrived(epoch, rows);
-      requireNonNull(replay).arrived(epoch, rows);
+      if (spare == null) {
+        requireNonNull(replay).arrived(epoch, rows);
+      }
     }
   }
 
   /** Does all that can be done now, and says when to call again if nothing else happens. */
   public long advance() {
-    handshake.advance();
-    noteProgress();
+    return spare == null ? advanceAsOwner() : advanceAsSpare(spare);
+  }
+
+  private long advanceAsSpare(Spare own) {
+    if (start == null && isActive) {
+      own.lead().ifPresent(this::resumeAsSpare);
+    }
+    if (start == null) {
+      earlyBarriers.headMap(catalogHistory.current()).clear();
+      return Long.MAX_VALUE;
+    }
+    readLogs();
+    takeBarriers();
+    writeRoute.forgetThrough(catalogHistory.safeCut());
+    long dueAtMillis = writeRoute.advance(pace.nowMillis());
+    // An earlier epoch is the owner's to close, since it may have to veto its commits.
+    return isLive() ? Math.min(dueAtMillis, closer.closeIfDue(finished())) : dueAtMillis;
+  }
+
+  private void readLogs() {
+    requireNonNull(forwarding).advance();
+    sources.forEach(
+        (shard, source) -> source.advance((epoch, notices) -> sendBarrier(shard, epoch, notices)));
+    closer.appendWaiting();
+  }
+
+  private long advanceAsOwner() {
+    if (!isPromoted) {
+      handshake.advance();
+      noteProgress();
+    }
     if (replay == null || forwarding == null) {
       return Long.MAX_VALUE;
     }
-    forwarding.advance();
-    sources.forEach(
-        (shard, source) -> source.advance((epoch, notices) -> sendBarrier(shard, epoch, notices)));
+    readLogs();
+    if (firstOwnEpoch == Long.MAX_VALUE
+        && localShards.owned().stream().map(LocalShard::id).allMatch(closer::leads)) {
+      firstOwnEpoch =
+          localShards.owned().stream()
+              .mapToLong(each -> log.openEpoch(each.id()))
+              .max()
+              .orElseThrow();
+      pace.wantAtOnce(firstOwnEpoch);
+    }
     replay.connect(exchangeSender);
     takeBarriers();
     if (isActive) {
@@ -326,7 +473,7 @@ public final class Epochs {
     straggling.wasOutrun(outrunMillis);
     pace.setOutrun(outrunMillis > 0);
     pace.setCutAwaited(localShards.isCutAwaited() || catalogHistory.safeCut() < safeCutWanted);
-    localShards.allowWarming(timeline.isOver() && pace.isPrompt());
+    localShards.allowWarming((isPromoted || timeline.isOver()) && pace.isPrompt());
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }
@@ -350,25 +497,47 @@ public final class Epochs {
   }
 
   private void resumeAt(ResumePoint found) {
-    start = found;
-    safeCut = found.safeCut();
-    replay = new LogApplier(ring, localShards, log, resourcePressure, pace, handshake, found);
+    replay =
+        new LogApplier(ring, localShards, log, resourcePressure, pace, handshake::openEpoch, found);
     for (LocalShard localShard : localShards.owned()) {
-      ShardId id = localShard.id();
-      long resentAfter = found.neededAfter().values()[ring.indexOf(ring.shard(id).first())];
+      long resentAfter =
+          found.neededAfter().values()[ring.indexOf(ring.shard(localShard.id()).first())];
       spares.resumed(localShard, resentAfter, found.firstLive());
-      sources.put(
-          id,
-          new BarrierSource(
-              ring.shard(id), log.lookAhead(id, found.barriersAfter())::next, lastEpoch()));
     }
-    List<Shard> owned = localShards.owned().stream().map(each -> ring.shard(each.id())).toList();
-    forwarding = new Forwarding(ring, owned, log, exchangeSender, found, lastEpoch());
-    writeRoute.beginAfter(found.firstLive());
-    pace.wantAtOnce(found.firstLive());
+    begin(found);
     if (isActive) {
       vetoOpenEpochs(found);
     }
+  }
+
+  private void resumeAsSpare(Lead lead) {
+    log.lookAhead(lead.shard())
+        .ifPresent(tail -> {
+          silentThrough = Math.max(silentThrough, tail.after());
+          begin(ResumePoint.withinTerm(shardCount(), 0, tail.after(), lead.firstLive()));
+        });
+  }
+
+  private void begin(ResumePoint found) {
+    start = found;
+    safeCut = found.safeCut();
+    List<Shard> shards = localShards.running().stream().map(each -> ring.shard(each.id())).toList();
+    for (Shard shard : shards) {
+      LogTail tail = log.lookAhead(shard.id(), found.barriersAfter());
+      tails.add(tail);
+      sources.put(shard.id(), new BarrierSource(shard, () -> next(shard.id(), tail), lastEpoch()));
+    }
+    forwarding = new Forwarding(ring, shards, log, exchangeSender, found, lastEpoch());
+    writeRoute.beginAfter(found.firstLive());
+    pace.wantAtOnce(found.firstLive());
+  }
+
+  private @Nullable Entry next(ShardId shard, LogTail tail) {
+    Entry entry = tail.next();
+    if (entry != null) {
+      closer.committed(shard, entry);
+    }
+    return entry;
   }
 
   /**
@@ -379,7 +548,7 @@ public final class Epochs {
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
       if (found.vetoers().contains(ring.indexOf(ring.shard(id).first()))) {
-        closer.append(id, Decisions.veto(log.openEpoch(id)));
+        closer.append(id, Decisions.veto(log.openEpoch(id)), () -> false);
       }
     }
   }
@@ -391,21 +560,29 @@ public final class Epochs {
 
   private void sendBarrier(ShardId shard, long epoch, List<Bytes> notices) {
     LocalShard localShard = localShards.localShard(shard);
-    // An earlier owner may have stored cuts that this one has not replayed yet. They must not be
-    // trimmed under it.
-    long storedCut =
-        Math.max(
-            requireNonNull(start).safeCut(),
-            Math.min(storedCuts.getOrDefault(shard, 0L), localShard.savedThrough()));
+    long storedCut;
+    long shortages;
+    if (spare == null) {
+      // An earlier owner may have stored cuts that this one has not replayed yet. They must not be
+      // trimmed under it.
+      storedCut =
+          Math.max(
+              requireNonNull(start).safeCut(),
+              Math.min(storedCuts.getOrDefault(shard, 0L), localShard.savedThrough()));
+      shortages = diskFull.ownShortages() | pace.cpuShortage(straggling.busyPart());
+      spares.said(
+          shard,
+          storedCut,
+          diskFull.followersShortages().stream().reduce(shortages, (one, other) -> one | other));
+    } else {
+      // Its part may take the place of the owner's, and must then hide none of this.
+      storedCut = spare.lead().orElseThrow().storedCut();
+      shortages = spare.lead().orElseThrow().shortages();
+    }
     List<Section> part =
-        new ArrayList<>(
-            Barrier.part(
-                ring.shard(shard).first(),
-                notices,
-                storedCut,
-                diskFull.ownShortages() | pace.cpuShortage(straggling.busyPart())));
+        new ArrayList<>(Barrier.part(ring.shard(shard).first(), notices, storedCut, shortages));
     ReadAheadLane.of(localShards.worker(shard).readAhead()).ifPresent(part::add);
-    if (localShard.equals(localShards.owned().getFirst())) {
+    if (localShard.equals(localShards.running().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
       diskFull.followersShortages().forEach(bits -> part.add(Barrier.state(storedCut, bits)));
       part.add(Barrier.clock(calendar.instant()));
@@ -423,34 +600,51 @@ public final class Epochs {
   }
 
   private void takeBarriers() {
-    for (Barrier barrier = earlyBarriers.remove(catalogHistory.current());
-        barrier != null;
-        barrier = earlyBarriers.remove(catalogHistory.current())) {
-      catalogHistory.checkShared(catalogHistory.current(), barrier::favors);
-      EpochCatalog before = catalogHistory.epochCatalog();
-      localShards.closeEpoch(barrier.notices());
-      if (!catalogHistory.epochCatalog().equals(before)) {
-        pace.wantAtOnce(catalogHistory.current());
+    while (!earlyBarriers.isEmpty() && earlyBarriers.firstKey() <= catalogHistory.current()) {
+      long epoch = earlyBarriers.firstKey();
+      Barrier barrier = earlyBarriers.pollFirstEntry().getValue();
+      // A spare's host may have passed the control records on already.
+      if (epoch == catalogHistory.current()) {
+        catalogHistory.checkShared(epoch, barrier::favors);
+        localShards.closeEpoch(barrier.notices());
       }
-      if (catalogHistory.isCut(catalogHistory.current())) {
-        pace.cutCalled();
+      if (epoch == catalogHistory.current() - 1 && epoch > lastBarrier) {
+        lastBarrier = epoch;
+        catalogHistory.rulesAt(epoch).ifPresent(before -> heed(barrier, before));
       }
-
-      closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
-      closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
-      readAhead = barrier.readAhead().slowestOf(ring.roster().shards().size());
-      straggling.heard(barrier.nodesByCost());
-      pace.adjust(barrier.shortages());
-      diskFull.heard(barrier.shortages(), finished(), safeCut);
-      safeCut = Math.max(safeCut, barrier.storedCut());
     }
   }
 
+  /** Takes the readings of the barrier that has made the current epoch so. */
+  private void heed(Barrier barrier, EpochCatalog before) {
+    if (!catalogHistory.epochCatalog().equals(before)) {
+      pace.wantAtOnce(catalogHistory.current());
+    }
+    if (catalogHistory.isCut(catalogHistory.current())) {
+      pace.cutCalled();
+    }
+    closer.setTime(ClusterTime.of(barrier.nodesByClock(), memberCount));
+    closer.horizons.heard(barrier.horizonLimits(), before.catalog(), expiry.time());
+    readAhead = barrier.readAhead().slowestOf(shardCount());
+    straggling.heard(barrier.nodesByCost());
+    pace.adjust(barrier.shortages());
+    diskFull.heard(barrier.shortages(), finished(), safeCut);
+    safeCut = Math.max(safeCut, barrier.storedCut());
+  }
+
+  /**
+   * A promoted spare may hear of a cut that its last owner had stored, and that it has yet to
+   * reach.
+   */
   private void trim() {
-    if (safeCut > trimmedThrough) {
+    if (safeCut > trimmedThrough && localShards.finished() >= safeCut) {
       trimmedThrough = safeCut;
       localShards.safe(safeCut);
-      localShards.owned().forEach(localShard -> log.trim(localShard.id(), safeCut));
+    }
+    for (LocalShard localShard : localShards.owned()) {
+      if (log.leads(localShard.id()) && log.trimmedThrough(localShard.id()) < trimmedThrough) {
+        log.trim(localShard.id(), trimmedThrough);
+      }
     }
   }
 }

@@ -96,7 +96,7 @@ final class Expiry {
   void setTime(ClusterTime heard) {
     time = heard;
     if (dates().hasRetention()) {
-      localShards.ownedWorkers().forEach(worker -> worker.writes().hearTime(clockMicros()));
+      localShards.runningWorkers().forEach(worker -> worker.writes().hearTime(clockMicros()));
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Sends an owner's parts of the write route, in one routing term: those of each epoch that closes,
+ * Sends a runner's parts of the write route, in one routing term: those of each epoch that closes,
  * and again those that some shard must replay. The logs keep them until every shard has a
  * checkpoint past them.
  */

@@ -7,6 +7,9 @@ import java.util.List;
 
 /** The gateways that take part in the epochs through this node: its own, and its guests'. */
 public interface Gateways {
+  /** Those of a spare, whose own gateway is a guest. */
+  Gateways NONE = new NoGateways();
+
   /** See {@link WriteRoute.Writers#admitArrivals}. */
   void admitArrivals();
 

@@ -101,7 +101,7 @@ final class HorizonSteps {
               epochCatalog.horizons().times().getOrDefault(table, Long.MIN_VALUE));
       Limit limit = new Limit(hasRoom ? target : Long.MIN_VALUE, false, false);
       long lastStaging = lastStagingOn(table, catalog);
-      for (ShardWorker worker : localShards.ownedWorkers()) {
+      for (ShardWorker worker : localShards.runningWorkers()) {
         ExpiryPlan plan = worker.writes().expiryPlan();
         ExpiryPlan.Step step =
             plan.epoch() < lastStaging

@@ -22,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Opens the state that a node's shards lack, and feeds them from their logs. Old input and live
@@ -42,7 +43,10 @@ final class LogApplier {
   private final InputLog log;
   private final ResourcePressure resourcePressure;
   private final Pace pace;
-  private final Handshake handshake;
+
+  /** For a shard, the epoch that was open when this node began to lead it as the owner. */
+  private final ToLongFunction<ShardId> firstOwnEpoch;
+
   private final ResumePoint start;
   private final Set<ShardId> connected = new HashSet<>();
 
@@ -57,14 +61,14 @@ final class LogApplier {
       InputLog log,
       ResourcePressure resourcePressure,
       Pace pace,
-      Handshake handshake,
+      ToLongFunction<ShardId> firstOwnEpoch,
       ResumePoint start) {
     this.ring = ring;
     this.localShards = localShards;
     this.log = log;
     this.resourcePressure = resourcePressure;
     this.pace = pace;
-    this.handshake = handshake;
+    this.firstOwnEpoch = firstOwnEpoch;
     this.start = start;
     catalogHistory = localShards.catalogHistory();
   }
@@ -86,7 +90,7 @@ final class LogApplier {
   /** Whether a shard has been given every write that an earlier owner may have acknowledged. */
   boolean hasAllSaved(ShardId shard) {
     return isConnected(shard)
-        && localShards.localShard(shard).closed() >= handshake.openEpoch(shard);
+        && localShards.localShard(shard).closed() >= firstOwnEpoch.applyAsLong(shard);
   }
 
   /** The same for the writes before an epoch. */
@@ -104,17 +108,30 @@ final class LogApplier {
     for (LocalShard localShard : localShards.owned()) {
       if (localShards.isRestored(localShard, start.safeCut()) && connected.add(localShard.id())) {
         repeatedEpochs = Math.max(repeatedEpochs, start.firstLive() - 2 - localShard.closed());
-        log.seek(localShard.id(), localShard.closed(), localShard.inputsTaken());
-        localShard
-            .worker()
-            .connect(
-                exchangeSender,
-                ring,
-                start.neededAfter().values(),
-                start.firstLive(),
-                start.firstFed());
+        connect(localShard, exchangeSender, start.firstFed());
       }
     }
+  }
+
+  /** A spare's shard goes on as the owner's, and sends again what it has of unfinished epochs. */
+  void inherit(
+      LocalShard copy, Map<Long, Forwarded> rows, ShardWorker.ExchangeSender exchangeSender) {
+    connected.add(copy.id());
+    rows.forEach(this::arrived);
+    connect(copy, exchangeSender, copy.finished() + 1);
+  }
+
+  private void connect(
+      LocalShard localShard, ShardWorker.ExchangeSender exchangeSender, long firstFed) {
+    log.seek(localShard.id(), localShard.closed(), localShard.inputsTaken());
+    localShard
+        .worker()
+        .connect(exchangeSender, ring, start.neededAfter().values(), start.firstLive(), firstFed);
+  }
+
+  /** Whether the last owner has trimmed records that a shard has yet to take. */
+  boolean isStranded() {
+    return !connected.stream().allMatch(log::hasCursor);
   }
 
   void arrived(long epoch, Forwarded rows) {
@@ -147,7 +164,7 @@ final class LogApplier {
       EpochCatalog epochCatalog = catalogHistory.rulesAt(epoch).orElseThrow();
       switch (entry) {
         case Entry.Input input -> {
-          boolean isReplayed = epoch < handshake.openEpoch(id);
+          boolean isReplayed = epoch < firstOwnEpoch.applyAsLong(id);
           if (!isReplayed && Command.isOfPiece(input.payload())) {
             localShards.expectReply();
           }
@@ -161,7 +178,7 @@ final class LogApplier {
         }
         case Entry.Close _ -> {
           // Live epochs have a pace of their own, but those of a replay would all come at once.
-          boolean isTight = resourcePressure.isTight() && epoch < handshake.openEpoch(id);
+          boolean isTight = resourcePressure.isTight() && epoch < firstOwnEpoch.applyAsLong(id);
           if (epoch - localShard.finished() > (isTight ? TIGHT_LEAD_EPOCHS_MAX : LEAD_EPOCHS_MAX)) {
             return;
           }

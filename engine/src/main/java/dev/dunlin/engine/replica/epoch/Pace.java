@@ -195,7 +195,7 @@ public final class Pace {
   }
 
   /** A log has this close, which another replica may have made. */
-  void closedElsewhere(long epoch) {
+  void closedInLog(long epoch) {
     if (epoch > lastClosed) {
       closed(epoch);
     }

@@ -1,10 +1,10 @@
 package dev.dunlin.engine.replica.epoch;
 
-import dev.dunlin.engine.replica.epoch.LogAppender.Request;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.replica.epoch.LogAppender.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -61,6 +61,27 @@ record ResumePoint(
   }
 
   /**
+   * That of a runner which sends nothing again: a spare, or one that has just become the owner.
+   *
+   * @param sentThrough it sends nothing of the epochs up to this one
+   */
+  static ResumePoint withinTerm(int shardCount, long safeCut, long sentThrough, long firstLive) {
+    long[] neededAfter = new long[shardCount];
+    Arrays.fill(neededAfter, sentThrough);
+    return new ResumePoint(
+        safeCut,
+        new LongColumn(neededAfter),
+        0,
+        sentThrough,
+        firstLive,
+        0,
+        0,
+        0,
+        List.of(),
+        Set.of());
+  }
+
+  /**
    * One shard's report.
    *
    * @param current the epoch whose barrier its node waits for

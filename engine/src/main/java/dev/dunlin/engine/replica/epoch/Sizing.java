@@ -1,6 +1,8 @@
 package dev.dunlin.engine.replica.epoch;
 
+import dev.dunlin.engine.api.Memory;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.tree.Racing;
 
 /**
  * How a cluster's size sets its pace. An epoch costs a message on every link, and waits for the
@@ -19,6 +21,9 @@ public final class Sizing {
   /** There several short epochs are always on their way through the hops. */
   private static final int UNFINISHED_MAX_WITH_SPARES = 6;
 
+  private static final long HEDGE_MILLIS_MIN = 4;
+  private static final int HEDGES_IN_SLACK = 20;
+
   private Sizing() {}
 
   /** Of an epoch with inputs, while CPU time is plentiful. */
@@ -35,6 +40,18 @@ public final class Sizing {
   /** About how long an epoch lasts under load. */
   public static long epochMillis(Roster roster) {
     return EPOCH_MILLIS_MIN + slackMillis(roster);
+  }
+
+  /**
+   * A spare waits for a small part of an epoch before it sends for its owner, and a runner for
+   * about an epoch before it asks. See journal/takeover.md.
+   */
+  public static Racing racing(Roster roster, Memory memory) {
+    return new Racing(
+        Long.getLong(
+            "dunlin.hedgeMillis", HEDGE_MILLIS_MIN + slackMillis(roster) / HEDGES_IN_SLACK),
+        epochMillis(roster),
+        memory.congestedBytes() / 2);
   }
 
   /** How much longer an epoch is than in a small cluster. */

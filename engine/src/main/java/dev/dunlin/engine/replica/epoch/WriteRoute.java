@@ -1,8 +1,5 @@
 package dev.dunlin.engine.replica.epoch;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import dev.dunlin.log.Entry;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +19,7 @@ import dev.dunlin.engine.machine.protocol.RoutedRows;
 import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.log.Entry;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Catalog;
@@ -33,9 +31,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -114,9 +114,10 @@ public final class WriteRoute {
   private final Ring ring;
   private final LocalShards shards;
   private final ShardWorker.ExchangeSender sender;
-  private final Gateways gateways;
+
   private final Readiness readiness;
   private final long guestWaitMillis;
+  private Gateways gateways = Gateways.NONE;
   private final Map<ShardEpoch, Answer> answers = new LinkedHashMap<>();
   private final Set<ShardEpoch> declinedWhole = new HashSet<>();
   private final NavigableSet<Long> unanswered = new TreeSet<>();
@@ -143,15 +144,11 @@ public final class WriteRoute {
   private List<RelationId> tables = List.of();
 
   WriteRoute(
-      Ring ring,
-      LocalShards shards,
-      ShardWorker.ExchangeSender sender,
-      Gateways gateways,
-      Readiness readiness) {
+      Ring ring, LocalShards shards, ShardWorker.ExchangeSender sender, Readiness readiness) {
     this.ring = ring;
     this.shards = shards;
     this.sender = sender;
-    this.gateways = gateways;
+
     this.readiness = readiness;
     guestWaitMillis = Sizing.epochMillis(ring.roster()) / GUEST_WAITS_IN_EPOCH;
   }
@@ -159,6 +156,19 @@ public final class WriteRoute {
   /** Earlier epochs may have records of another term, and so of another ring. */
   void beginAfter(long epoch) {
     firstEpoch = epoch + 1;
+  }
+
+  /** A request term has begun, and the gateways have given up the answers of the last. */
+  void serve(Gateways next) {
+    gateways = next;
+    cutOff.clear();
+  }
+
+  /** A spare may have missed some of these rounds, and owes nobody an answer. */
+  void forgetThrough(long epoch) {
+    answers.keySet().removeIf(key -> key.epoch() <= epoch);
+    declinedWhole.removeIf(key -> key.epoch() <= epoch);
+    unanswered.headSet(epoch, true).clear();
   }
 
   /** How many members have heard from this node since it had this epoch open, by the last round. */
@@ -205,7 +215,7 @@ public final class WriteRoute {
 
   /** The node's shards take turns, so that their followers share the work. */
   private ShardId loggerOf(long epoch) {
-    return shards.owned().get((int) (epoch % shards.owned().size())).id();
+    return shards.running().get((int) (epoch % shards.running().size())).id();
   }
 
   /** One of {@link #takeRecords}'s will never be committed. */
@@ -309,7 +319,8 @@ public final class WriteRoute {
     long dueAtMillis = Long.MAX_VALUE;
     for (ShardEpoch key : List.copyOf(answers.keySet())) {
       Answer answer = requireNonNull(answers.get(key));
-      boolean speaksForNode = key.shard().equals(shards.owned().getFirst().id());
+      boolean speaksForNode =
+          shards.owns(key.shard()) && key.shard().equals(shards.owned().getFirst().id());
       int guestCount = speaksForNode ? gateways.guestsPast(key.epoch()) : 0;
       if (shards.catalogHistory().current() > key.epoch()) {
         answer.guestsDueAtMillis = Math.min(answer.guestsDueAtMillis, nowMillis + guestWaitMillis);

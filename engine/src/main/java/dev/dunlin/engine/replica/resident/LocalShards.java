@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * splitting, spread over its workers. Used on the event loop.
  */
 public final class LocalShards {
-  /** Whoever runs the owned shards under the present roster. */
+  /** Whoever runs the shards under the present roster. */
   public interface Listener {
     void reply(NodeId gateway, Message.Reply reply);
 
@@ -98,6 +98,9 @@ public final class LocalShards {
   private List<ShardId> ownedIds = List.of();
   private List<LocalShard> owned = List.of();
   private List<ShardWorker> ownedWorkers = List.of();
+  private Optional<ShardId> spare = Optional.empty();
+  private List<LocalShard> running = List.of();
+  private List<ShardWorker> runningWorkers = List.of();
   private final WaveReplies waveReplies;
   private final AgreedTime agreedTime = new AgreedTime();
   private @Nullable Listener listener;
@@ -203,6 +206,17 @@ public final class LocalShards {
     return owned;
   }
 
+  /**
+   * Those for which it takes part in the epochs: the owned ones, or the one of which it is a spare.
+   */
+  public List<LocalShard> running() {
+    return running;
+  }
+
+  public List<ShardWorker> runningWorkers() {
+    return runningWorkers;
+  }
+
   public List<ShardWorker> ownedWorkers() {
     return ownedWorkers;
   }
@@ -259,10 +273,12 @@ public final class LocalShards {
    * Keeps what is still of use under a new roster, and makes room for what is new.
    *
    * @param copies the shards and halves that it is to run beside their owners
+   * @param asSpare the one of those that it runs as a spare
    */
-  public void adopt(Ring ring, NodeId self, Collection<Shard> copies) {
+  public void adopt(Ring ring, NodeId self, Collection<Shard> copies, Optional<ShardId> asSpare) {
     listener = null;
     hasSpares = ring.roster().hasGuests();
+    spare = asSpare;
     boolean keepsHistory = history == ring.roster().histories().current();
     long sharedEpoch = enter(ring.roster().histories());
     shards.clear();
@@ -439,13 +455,15 @@ public final class LocalShards {
       localShard.isMigrating &= !localShard.isOwned;
     }
     ownedWorkers = owned.stream().map(LocalShard::worker).toList();
-    List<LocalShard> running =
+    running = spare.map(id -> List.of(localShard(id))).orElse(owned);
+    runningWorkers = running.stream().map(LocalShard::worker).toList();
+    List<LocalShard> opened =
         localShards.values().stream().filter(each -> each.isOwned || each.isMigrating).toList();
-    cacheBudget.shareAmong(running.size(), warm.count());
+    cacheBudget.shareAmong(opened.size(), warm.count());
     int sharers = Math.max(1, owned.size());
-    running.forEach(
+    opened.forEach(
         each -> each.worker().admin().limitDifferences(memory.answerBytesMax(), sharers));
-    running.forEach(each -> each.worker().admin().limitRecent(memory.recentBytesMax() / sharers));
+    opened.forEach(each -> each.worker().admin().limitRecent(memory.recentBytesMax() / sharers));
   }
 
   /** Makes a local shard that has not been opened, in place of any that there is. */
@@ -578,10 +596,9 @@ public final class LocalShards {
           localShard.worker().forget(localShard.readFrontier.readable());
         }
         shadowsCanGoOn.run();
-        return;
+      } else {
+        moveHorizon();
       }
-
-      moveHorizon();
       if (listener != null) {
         listener.queueTurn();
       }

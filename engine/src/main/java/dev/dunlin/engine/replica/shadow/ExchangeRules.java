@@ -46,11 +46,6 @@ public abstract class ExchangeRules implements Trees.Outbox {
   }
 
   @Override
-  public final boolean isForShards(int route) {
-    return Routes.isForShards(route);
-  }
-
-  @Override
   public final long messageBytesMax(int route, int messageCount) {
     return route < 0 ? Long.MAX_VALUE : memory.exchangeMessagesBytesMax() / messageCount;
   }

@@ -2,19 +2,18 @@ package dev.dunlin.engine.replica.shadow;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.Routes;
-import dev.dunlin.engine.replica.epoch.Forwarder;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.log.LogTail;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -22,14 +21,14 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A spare's steps: inputs from its own copy of the log, and rows from its own {@link SpareTrees}.
- * Neither passes through the owner's worker, and both go on under another owner.
+ * A spare's steps: inputs from its own copy of the log, and rows from its own trees. Neither passes
+ * through the owner's worker, and both go on under another owner.
  *
  * <p>It takes entries out of the log as soon as they are committed, so that a spare with cold
- * caches may lag behind a trim. Nobody sends it anything again, but in a new routing term. So it
- * cannot know that it will get every round, and finds a gap only by waiting.
+ * caches may lag behind a trim. Its trees ask for what is lost, but only for a few seconds. So it
+ * finds a gap by waiting.
  */
-final class OwnSteps implements StepSource {
+final class OwnSteps implements StepSource, Spare {
   /**
    * When it learns of its shard's close, other shards may have sent rows of so many epochs more.
    */
@@ -44,12 +43,17 @@ final class OwnSteps implements StepSource {
   private final Environment environment;
   private final InputLog log;
   private final CatalogHistory catalogHistory;
-  private final Spares spares;
+
   private final Post post;
   private final Runnable canGoOn;
   private Ring ring;
   private Shard shard;
-  private SpareTrees trees;
+  private @Nullable Place place;
+  private @Nullable Lead lead;
+
+  /** Those that came before the owner's first word of the term. */
+  private final List<Step.Delivery> unjudged = new ArrayList<>();
+
   private @Nullable Reading reading;
   private ReplicaMessage.@Nullable Need toldNeed;
   private long toldAtMillis;
@@ -59,9 +63,7 @@ final class OwnSteps implements StepSource {
     final LogTail tail;
     final Backlog backlog;
 
-    final Forwarder forwarder = new Forwarder();
-
-    /** The rows of the write route, until their epoch's close is filed. */
+    /** The rows of the write route, until their epoch is finished. */
     final NavigableMap<Long, Forwarded> forwarded = new TreeMap<>();
 
     /** Taken from the tail, but it waits for a barrier or for those rows. */
@@ -84,7 +86,6 @@ final class OwnSteps implements StepSource {
       Environment environment,
       InputLog log,
       CatalogHistory catalogHistory,
-      Spares spares,
       Post post,
       Runnable canGoOn) {
     this.canGoOn = canGoOn;
@@ -94,9 +95,8 @@ final class OwnSteps implements StepSource {
     this.environment = environment;
     this.log = log;
     this.catalogHistory = catalogHistory;
-    this.spares = spares;
+
     this.post = post;
-    trees = new SpareTrees(ring, shard, environment, spares, this::take);
   }
 
   /** Goes on under a later roster of the same history. */
@@ -105,25 +105,44 @@ final class OwnSteps implements StepSource {
     ring = next;
     shard = next.shard(shard.id());
     if (isNewTerm) {
-      trees.abandon();
-      trees = new SpareTrees(ring, shard, environment, spares, this::take);
+      place = null;
+      lead = null;
+      unjudged.clear();
     }
   }
 
-  /** The node has stopped running the shard as a spare. */
-  void abandon() {
-    trees.abandon();
-    startOver();
+  @Override
+  public Shard shard() {
+    return shard;
   }
 
-  void receiveExchange(NodeId from, WireReader message) {
-    trees.receive(from, message);
+  @Override
+  public Optional<Lead> lead() {
+    return Optional.ofNullable(lead);
   }
 
-  void receive(ReplicaMessage.Lead lead) {
-    trees.follow(lead);
+  @Override
+  public void sitAt(Place next) {
+    place = next;
+  }
+
+  /** Empty if it has yet to hear how this routing term began. */
+  Optional<Inheritance> bequeath() {
+    Reading last = reading;
+    return last == null
+        ? Optional.empty()
+        : lead().map(word -> new Inheritance(word, last.backlog.deliveries, last.forwarded));
+  }
+
+  void receive(Lead next) {
+    if (next.routing() == ring.roster().routing()
+        && (lead == null || next.finished() > lead.finished())) {
+      lead = next;
+      unjudged.forEach(this::take);
+      unjudged.clear();
+    }
     if (reading != null) {
-      reading.backlog.noteOwnerFinished(lead.finished(), nowMillis());
+      reading.backlog.noteOwnerFinished(next.finished(), nowMillis());
     }
   }
 
@@ -136,23 +155,12 @@ final class OwnSteps implements StepSource {
     if (present == null) {
       return null;
     }
-    Entry entry = present.held == null ? next(present) : present.held;
+    Entry entry = present.held == null ? present.tail.next() : present.held;
     while (entry != null && tryToFile(entry, present)) {
-      entry = next(present);
+      entry = present.tail.next();
     }
     present.held = entry;
     return present.backlog;
-  }
-
-  /** It forwards the logged writes as soon as it reads their close, as the owner does. */
-  private @Nullable Entry next(Reading from) {
-    Entry entry = from.tail.next();
-    if (entry != null) {
-      from.forwarder
-          .take(entry, shard, ring)
-          .ifPresent(sections -> trees.send(Routes.WRITES, entry.epoch(), sections));
-    }
-    return entry;
   }
 
   private boolean tryToFile(Entry entry, Reading into) {
@@ -178,7 +186,7 @@ final class OwnSteps implements StepSource {
           return false;
         }
         into.hasPrepares = false;
-        into.forwarded.headMap(epoch, true).clear();
+
         into.backlog.add(close.get(), nowMillis());
         into.backlog.noteClosed(epoch, nowMillis());
       }
@@ -186,8 +194,14 @@ final class OwnSteps implements StepSource {
     return true;
   }
 
-  private void take(Step.Delivery delivery) {
-    if (reading == null) {
+  @Override
+  public void take(Step.Delivery delivery) {
+    if (lead == null) {
+      unjudged.add(delivery);
+      return;
+    }
+    // Senders leave out the rows of epochs that the shard's owner said it had no need of.
+    if (reading == null || delivery.epoch() <= lead.resentAfter()) {
       return;
     }
     if (delivery.route() == Routes.WRITES) {
@@ -201,7 +215,9 @@ final class OwnSteps implements StepSource {
 
   @Override
   public void offer(int route, long epoch, List<Section> sections) {
-    trees.send(route, epoch, sections);
+    if (place != null) {
+      place.send(shard.id(), route, epoch, sections);
+    }
   }
 
   @Override
@@ -225,14 +241,13 @@ final class OwnSteps implements StepSource {
 
   @Override
   public void tick(long finished) {
-    trees.forgetBehind(catalogHistory.safeCut());
+    unjudged.removeIf(delivery -> delivery.epoch() <= catalogHistory.safeCut());
     if (reading == null) {
       return;
     }
     Backlog backlog = reading.backlog;
     reading.forwarded.headMap(backlog.droppedThrough(), true).clear();
-    reading.heardThrough =
-        trees.heardThrough(Math.max(reading.heardThrough, backlog.droppedThrough()));
+    reading.heardThrough = heardThrough(Math.max(reading.heardThrough, backlog.droppedThrough()));
     boolean isSuccessor = shard.successor().equals(Optional.of(self));
     ReplicaMessage.Need need =
         new ReplicaMessage.Need(
@@ -244,6 +259,18 @@ final class OwnSteps implements StepSource {
           .filter(replica -> !replica.equals(self))
           .forEach(replica -> post.prepare(replica, need).run());
     }
+  }
+
+  /**
+   * The last epoch of which it has all rows, given that it had those up to {@code known}. An owner
+   * sends its spares a part of each round, so once it has finished an epoch, a round that is not
+   * open here has ended. Should that part be late, the spare only starts over.
+   */
+  private long heardThrough(long known) {
+    if (place == null || lead == null || lead.finished() < lead.firstLive()) {
+      return known;
+    }
+    return Math.max(known, Math.min(lead.finished(), place.firstUndeliveredAfter(known) - 1));
   }
 
   @Override

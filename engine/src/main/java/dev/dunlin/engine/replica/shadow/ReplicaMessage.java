@@ -8,7 +8,12 @@ import dev.dunlin.engine.replica.resident.Step;
 import java.util.List;
 
 /** What a shard's owner and its copies say to each other. Any may be lost, late or repeated. */
-sealed interface ReplicaMessage {
+sealed interface ReplicaMessage
+    permits ReplicaMessage.Request,
+        ReplicaMessage.Frame,
+        Lead,
+        ReplicaMessage.Need,
+        ReplicaMessage.Rest {
   /** The copy's shard, which may be a half of the owner's. */
   ShardId shard();
 
@@ -29,22 +34,6 @@ sealed interface ReplicaMessage {
    */
   record Frame(
       ShardId shard, long attempt, long stream, long after, long sequence, List<Step> steps)
-      implements ReplicaMessage {}
-
-  /**
-   * The owner tells its spares how its routing term began, and how far it has got.
-   *
-   * @param resentAfter in this term, rounds up to this epoch lack the shard's rows
-   * @param firstLive the first epoch that no shard had closed when the term began
-   * @param diskBytesMax what the disks let one of its passes hold. A spare must flood no later
-   */
-  record Lead(
-      ShardId shard,
-      long routing,
-      long resentAfter,
-      long firstLive,
-      long finished,
-      long diskBytesMax)
       implements ReplicaMessage {}
 
   /**
@@ -77,7 +66,9 @@ sealed interface ReplicaMessage {
               .writeLong(lead.resentAfter())
               .writeLong(lead.firstLive())
               .writeLong(lead.finished())
-              .writeLong(lead.diskBytesMax());
+              .writeLong(lead.diskBytesMax())
+              .writeLong(lead.storedCut())
+              .writeLong(lead.shortages());
       case Rest rest -> out.writeByte(4).writeLong(rest.millis());
       case Need need ->
           out.writeByte(3)
@@ -102,7 +93,14 @@ sealed interface ReplicaMessage {
               in.readList(Step::read));
       case 2 ->
           new Lead(
-              shard, in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+              shard,
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong());
       case 3 -> new Need(shard, in.readLong(), in.readLong(), in.readLong());
       case 4 -> new Rest(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of message for a replica " + tag);

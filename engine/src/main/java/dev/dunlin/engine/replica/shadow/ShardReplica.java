@@ -97,6 +97,15 @@ final class ShardReplica {
         : OptionalLong.empty();
   }
 
+  /** Whether it has its state, and nothing keeps it from standing in for the owner. */
+  boolean isRunning() {
+    return isConnected && !hasHalts() && source.fault().isEmpty();
+  }
+
+  LocalShard localShard() {
+    return localShard;
+  }
+
   long backlogBytes() {
     return backlog == null ? 0 : backlog.bytes();
   }
@@ -208,17 +217,11 @@ final class ShardReplica {
       }
       steps.popLogged();
     }
-    deliver(steps);
+    steps.deliveries.giveTo(localShard);
     if (hasHalts()) {
       readiness.stopped(nowMillis());
     } else {
       readiness.measured(steps.lagMillis(localShard.finished(), nowMillis()), nowMillis());
-    }
-  }
-
-  private void deliver(Backlog steps) {
-    for (Step.Delivery next = steps.takeDelivery(); next != null; next = steps.takeDelivery()) {
-      localShard.deliver(next.route(), next.epoch(), next.sections());
     }
   }
 
@@ -267,8 +270,8 @@ final class ShardReplica {
         source.offer(route, epoch, sections);
       }
       if (Routes.isForShards(route)) {
-        steps.sent(route, epoch);
-        deliver(steps);
+        steps.deliveries.sent(route, epoch);
+        steps.deliveries.giveTo(localShard);
       }
     }
 

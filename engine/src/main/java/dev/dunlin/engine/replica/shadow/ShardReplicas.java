@@ -28,19 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardReplicas {
   /** What the replicas ask of their node. */
-  public interface Outbox {
+  public interface Outbox extends Peers {
     /**
      * Makes a message for another node's replicas of what the writer writes. Any thread may call.
      */
     byte[] seal(Consumer<WireWriter> body);
 
-    /** The same for its trees, in a routing term. */
-    byte[] sealExchange(long routing, Consumer<WireWriter> body);
-
-    /** It may drop a message for a node that is no longer a member. */
-    void send(NodeId to, byte[] message);
-
-    void hangUp(NodeId peer, MalformedException why);
+    /** Its spare has begun or ceased to rest, or has heard from the owner. */
+    void spareChanged();
   }
 
   /** A catch-up takes a whole worker, and a new process needs cores for its compiler too. */
@@ -86,7 +81,7 @@ public final class ShardReplicas {
     this.log = log;
     this.out = out;
     mirrors = new Mirrors(environment, localShards, this::prepare);
-    spares = new Spares(out, this::prepare, environment);
+    spares = new Spares(this::prepare, environment);
     rests = new Rests(environment.machineLoad(), environment.random(), tickMillis);
     switchPace = new SwitchPace(environment.eventLoop());
     localShards.watch(new FromOwned(), this::queueAdvance);
@@ -108,8 +103,31 @@ public final class ShardReplicas {
     return spares;
   }
 
-  /** Takes a roster, and gives it to the local shards too. */
-  public void adopt(Ring ring, NodeId self) {
+  /** The shard that it runs as a spare, unless that rests. */
+  public Optional<Spare> spare() {
+    return Optional.ofNullable(ownSteps);
+  }
+
+  /** Whether its spare has its state, and nothing keeps it from standing in for the owner. */
+  public boolean isSpareRunning() {
+    return runningSpare().isPresent();
+  }
+
+  private Optional<ShardReplica> runningSpare() {
+    return running.values().stream()
+        .map(Running::replica)
+        .filter(replica -> replica.source.equals(ownSteps) && replica.isRunning())
+        .findAny();
+  }
+
+  /**
+   * Takes a roster, and gives it to the local shards too. If that has made its running spare the
+   * owner, it returns what the spare had gathered.
+   */
+  public Optional<Spare.Inheritance> adopt(Ring ring, NodeId self) {
+    Optional<LocalShard> copy = runningSpare().map(ShardReplica::localShard);
+    Optional<Spare.Inheritance> gathered =
+        Optional.ofNullable(ownSteps).flatMap(OwnSteps::bequeath);
     Runners runners = Runners.of(ring.roster());
     Placed before = placed;
     if (before != null && !before.ring().roster().histories().equals(ring.roster().histories())) {
@@ -122,6 +140,7 @@ public final class ShardReplicas {
     mirrors.adopt(ring, self);
     switchPace.adopt(ring.roster());
     arrange(next);
+    return copy.filter(localShards.owned()::contains).flatMap(_ -> gathered);
   }
 
   /** Runs what it should now, and keeps each replica that is still wanted from the same source. */
@@ -132,7 +151,7 @@ public final class ShardReplicas {
     for (Shard shard : now.ring().keptBy(now.self())) {
       awaitedCopies(shard, now.self()).forEach(copy -> wholes.put(copy, shard));
     }
-    localShards.adopt(now.ring(), now.self(), wholes.keySet());
+    localShards.adopt(now.ring(), now.self(), wholes.keySet(), spare.map(Shard::id));
 
     Map<ShardId, Running> before = running;
     OwnSteps lastOwnSteps = ownSteps;
@@ -152,7 +171,7 @@ public final class ShardReplicas {
       running.put(copy.id(), new Running(replica, whole, Urgency.of(whole, now.ring().roster())));
     });
     if (lastOwnSteps != null && !lastOwnSteps.equals(ownSteps)) {
-      lastOwnSteps.abandon();
+      lastOwnSteps.startOver();
     }
   }
 
@@ -169,7 +188,6 @@ public final class ShardReplicas {
               environment,
               log,
               localShards.catalogHistory(),
-              spares,
               this::prepare,
               this::queueAdvance);
     }
@@ -194,7 +212,7 @@ public final class ShardReplicas {
 
   private void dropAll() {
     if (ownSteps != null) {
-      ownSteps.abandon();
+      ownSteps.startOver();
     }
     ownSteps = null;
     running = new TreeMap<>();
@@ -264,6 +282,7 @@ public final class ShardReplicas {
                   ? "it runs its shard as a spare again"
                   : "it is short of CPU, and only keeps its shard warm for a while");
       arrange(now);
+      out.spareChanged();
     }
     now.spare().ifPresent(this::announceRest);
   }
@@ -285,13 +304,6 @@ public final class ShardReplicas {
     } else if (ownSteps != null && restRepeatAtMillis.isPresent()) {
       spares.announce(new ReplicaMessage.Rest(spare.id(), 0));
       restRepeatAtMillis = OptionalLong.empty();
-    }
-  }
-
-  /** Takes an exchange message on a node that owns no shard. */
-  public void receiveExchange(NodeId from, WireReader in) {
-    if (ownSteps != null) {
-      ownSteps.receiveExchange(from, in);
     }
   }
 
@@ -317,10 +329,14 @@ public final class ShardReplicas {
       case ReplicaMessage.Request request -> mirrors.receive(from, request);
       case ReplicaMessage.Need need -> spares.receive(from, need);
       case ReplicaMessage.Rest rest -> spares.receive(from, rest);
-      case ReplicaMessage.Lead lead -> {
+      case Lead lead -> {
         if (source instanceof OwnSteps own) {
+          boolean isFirst = own.lead().isEmpty();
           own.receive(lead);
           localShards.worker(lead.shard()).admin().limitByDisk(lead.diskBytesMax());
+          if (isFirst) {
+            out.spareChanged();
+          }
         }
       }
       case ReplicaMessage.Frame frame -> {

@@ -31,26 +31,28 @@ public final class Spares {
 
   private record Heard(ReplicaMessage.Need need, long atMillis) {}
 
+  private record Readings(long storedCut, long shortages) {}
+
   private record Placed(NodeId self, Ring ring, Runners runners) {}
 
-  final ShardReplicas.Outbox out;
   private final Post post;
   private final Environment environment;
   private final Loop clock;
   private final Map<Spare, Heard> needs = new HashMap<>();
 
   /** For each owned shard that has resumed in the present routing term. */
-  private final Map<ShardId, ReplicaMessage.Lead> leads = new HashMap<>();
+  private final Map<ShardId, Lead> leads = new HashMap<>();
 
   /** For those, when word came that a spare had finished each epoch which this node has not. */
   private final Map<ShardId, NavigableMap<Long, Long>> outrunAtMillis = new HashMap<>();
 
   private final Map<NodeId, Long> restingUntilMillis = new HashMap<>();
 
-  private volatile @Nullable Placed placed;
+  private final Map<ShardId, Readings> readings = new HashMap<>();
+  private @Nullable Placed placed;
 
-  Spares(ShardReplicas.Outbox out, Post post, Environment environment) {
-    this.out = out;
+  Spares(Post post, Environment environment) {
+
     this.post = post;
     this.environment = environment;
     clock = environment.eventLoop();
@@ -59,7 +61,12 @@ public final class Spares {
   void adopt(Ring ring, NodeId self, Runners runners) {
     placed = new Placed(self, ring, runners);
     restingUntilMillis.keySet().removeIf(node -> runners.shardOf(node).isEmpty());
-    leads.values().removeIf(lead -> lead.routing() != ring.roster().routing());
+    leads
+        .values()
+        .removeIf(lead ->
+            lead.routing() != ring.roster().routing()
+                || !ring.shard(lead.shard()).owner().equals(self));
+    readings.keySet().retainAll(leads.keySet());
     outrunAtMillis.keySet().retainAll(leads.keySet());
     needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
   }
@@ -70,26 +77,18 @@ public final class Spares {
     outrunAtMillis.clear();
   }
 
-  /** Whether any of this node's shards has one. Any thread may ask. */
-  public boolean hasAny() {
-    Placed now = placed;
-    return now != null && !now.runners().sparesOf(now.self()).isEmpty();
+  /**
+   * Whether to send a spare the exchanges' messages. While the links are filling up it gets none,
+   * since a spare that takes nothing would make writes wait.
+   */
+  public boolean feeds(NodeId spare) {
+    return !isResting(spare)
+        && environment.network().waitingBytes() < environment.memory().congestedBytes() / 2;
   }
 
-  /**
-   * Sends a copy of an exchange message to the spares of the node that it is for. While the links
-   * are filling up it sends none, since a spare that takes nothing would make writes wait.
-   */
-  public void sendTo(NodeId owner, byte[] message) {
-    Placed now = placed;
-    if (now != null
-        && environment.network().waitingBytes() < environment.memory().congestedBytes() / 2) {
-      for (NodeId spare : now.runners().sparesOf(owner)) {
-        if (!isResting(spare)) {
-          out.send(spare, message);
-        }
-      }
-    }
+  /** An owned shard's barrier has said this. Its spares' are to say the same. */
+  public void said(ShardId shard, long storedCut, long shortages) {
+    readings.put(shard, new Readings(storedCut, shortages));
   }
 
   /** The last epoch of which all spares of a shard have the rows, as far as they have said. */
@@ -110,14 +109,14 @@ public final class Spares {
         .orElse(0);
   }
 
-  /** An owned shard goes on in a new routing term. See {@link ReplicaMessage.Lead}. */
+  /** An owned shard goes on in a new routing term. See {@link Lead}. */
   public void resumed(LocalShard owned, long resentAfter, long firstLive) {
     lead(owned, resentAfter, firstLive, 0);
   }
 
   /** An owned shard has finished an epoch. */
   void finished(LocalShard owned, long epoch) {
-    ReplicaMessage.Lead last = leads.get(owned.id());
+    Lead last = leads.get(owned.id());
     if (last != null) {
       Optional.ofNullable(outrunAtMillis.get(owned.id()))
           .ifPresent(at -> at.headMap(epoch, true).clear());
@@ -128,7 +127,7 @@ public final class Spares {
   void receive(NodeId from, ReplicaMessage.Need need) {
     if (sparesOf(need.shard()).contains(from)) {
       needs.put(new Spare(need.shard(), from), new Heard(need, clock.nowMillis()));
-      ReplicaMessage.Lead lead = leads.get(need.shard());
+      Lead lead = leads.get(need.shard());
       if (lead != null && need.finished() > lead.finished()) {
         outrunAtMillis
             .computeIfAbsent(need.shard(), _ -> new TreeMap<>())
@@ -163,14 +162,17 @@ public final class Spares {
   }
 
   private void lead(LocalShard owned, long resentAfter, long firstLive, long finished) {
-    ReplicaMessage.Lead lead =
-        new ReplicaMessage.Lead(
+    Readings said = readings.getOrDefault(owned.id(), new Readings(0, 0));
+    Lead lead =
+        new Lead(
             owned.id(),
             requireNonNull(placed).ring().roster().routing(),
             resentAfter,
             firstLive,
             finished,
-            owned.worker().admin().diskBytesMax());
+            owned.worker().admin().diskBytesMax(),
+            said.storedCut(),
+            said.shortages());
     leads.put(lead.shard(), lead);
     sparesOf(lead.shard()).forEach(spare -> post.prepare(spare, lead).run());
   }

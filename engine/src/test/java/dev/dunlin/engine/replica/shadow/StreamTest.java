@@ -76,15 +76,15 @@ class StreamTest {
 
   @Test
   void rowsWaitUntilTheShadowHasSentItsOwnAndComeOnce() {
-    backlog.sent(1, 12);
+    backlog.deliveries.sent(1, 12);
     add(frame(new Step.Delivery(12, 0, List.of()), new Step.Delivery(12, 1, List.of())), 0);
-    assertThat(requireNonNull(backlog.takeDelivery()).route()).isEqualTo(1);
-    assertThat(backlog.takeDelivery()).isNull();
+    assertThat(requireNonNull(backlog.deliveries.take()).route()).isEqualTo(1);
+    assertThat(backlog.deliveries.take()).isNull();
 
     add(frame(new Step.Delivery(12, 0, List.of()), new Step.Delivery(12, 1, List.of())), 0);
-    backlog.sent(0, 12);
-    assertThat(requireNonNull(backlog.takeDelivery()).route()).isZero();
-    assertThat(backlog.takeDelivery()).isNull();
+    backlog.deliveries.sent(0, 12);
+    assertThat(requireNonNull(backlog.deliveries.take()).route()).isZero();
+    assertThat(backlog.deliveries.take()).isNull();
     assertThat(backlog.bytes()).isZero();
   }
 

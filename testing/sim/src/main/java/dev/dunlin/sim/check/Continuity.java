@@ -54,7 +54,9 @@ final class Continuity {
   private void compare(Seen before, Seen now) {
     Map<ShardId, Shard> earlier = new HashMap<>();
     before.roster().shards().forEach(shard -> earlier.put(shard.id(), shard));
-    boolean keepsOwners = before.roster().places().equals(now.roster().places());
+    boolean keepsOwners =
+        now.roster().hasGuests() || before.roster().places().equals(now.roster().places());
+    boolean keepsRouting = before.roster().routing() == now.roster().routing();
     for (Shard shard : now.roster().shards()) {
       Shard old = earlier.get(shard.id());
       if (old == null || !old.active() || !shard.active()) {
@@ -71,7 +73,9 @@ final class Continuity {
               || shard.witnesses().formers().isEmpty())
           && areUndisturbed(shard.logHolders(), old.term(), before.roster(), now.roster())) {
         String name = "shard " + shard.id().number();
-        if (shard.isLogHeldBy(now.process().database().status().node())) {
+        // A new routing term takes every wide log back from whichever replica leads it.
+        if (shard.isLogHeldBy(now.process().database().status().node())
+            && (keepsRouting || shard.witnesses().quorum() == 0)) {
           requireSame(
               "the log of " + name,
               before,

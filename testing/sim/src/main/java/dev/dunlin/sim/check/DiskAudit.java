@@ -36,6 +36,9 @@ final class DiskAudit {
   private static final int CHECKSUM_AT = 56;
   private static final int INPUT = 1;
 
+  /** The rest of a stamp is the round of a takeover. */
+  private static final long TERM_MASK = (1L << 40) - 1;
+
   /** Forwarded rows are judged after their shard's own records, by gateway and ticket. */
   private static final long ROUTED_PLACES = 1L << 40;
 
@@ -124,7 +127,7 @@ final class DiskAudit {
         Place place =
             new Place(
                 new ShardId(header.getInt(SHARD_AT)),
-                header.getLong(STAMP_AT),
+                header.getLong(STAMP_AT) & TERM_MASK,
                 header.getLong(INDEX_AT));
         note(Command.decode(payload), file, header.getLong(EPOCH_AT), place);
       }

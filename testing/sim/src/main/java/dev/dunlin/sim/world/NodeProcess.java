@@ -480,7 +480,7 @@ public final class NodeProcess {
     @Override
     public void log(String line) {
       scheduler.note(() -> "  " + machine + ": " + line);
-      if (line.equals(Engine.DROPS_ITS_WORK)) {
+      if (line.equals(Engine.DROPS_ITS_WORK) || line.startsWith(Engine.ASKS_FOR_ROUTING)) {
         noteLoss(machine);
       } else if (line.startsWith("shard ")) {
         progress().keySet().stream()

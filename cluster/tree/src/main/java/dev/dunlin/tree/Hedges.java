@@ -1,0 +1,78 @@
+package dev.dunlin.tree;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+
+/**
+ * Says when a spare sends a hop that it has ready: only if the owner's own part of that hop is
+ * late. While the owner stays late, it does not wait. See journal/takeover.md.
+ */
+final class Hedges {
+  private final long waitMillis;
+  private final Trees.Outbox out;
+  private final Consumer<Outgoing> release;
+
+  /** In the order in which they got ready. */
+  private final Deque<Outgoing> waiting = new ArrayDeque<>();
+
+  private boolean isOwnerLate;
+  private boolean isTimerSet;
+
+  Hedges(long waitMillis, Trees.Outbox out, Consumer<Outgoing> release) {
+    this.waitMillis = waitMillis;
+    this.out = out;
+    this.release = release;
+  }
+
+  void hold(Outgoing ready) {
+    if (!isUnsent(ready)) {
+      return;
+    }
+    if (isOwnerLate || waitMillis == 0) {
+      release.accept(ready);
+    } else {
+      waiting.add(ready);
+      setTimer();
+    }
+  }
+
+  void noteSentByMate(Round round, Station.Stop stop) {
+    round.noteSentByMate(stop);
+    Outgoing own = round.outgoing(stop);
+    isOwnerLate &= own != null && out.nowMillis() - own.readyAtMillis >= waitMillis;
+  }
+
+  void releaseAll() {
+    releaseReadyBy(Long.MAX_VALUE);
+  }
+
+  private void releaseReadyBy(long millis) {
+    while (!waiting.isEmpty()
+        && (waiting.getFirst().readyAtMillis <= millis || !isUnsent(waiting.getFirst()))) {
+      Outgoing first = waiting.removeFirst();
+      if (isUnsent(first)) {
+        isOwnerLate = true;
+        millis = Long.MAX_VALUE;
+        release.accept(first);
+      }
+    }
+  }
+
+  private static boolean isUnsent(Outgoing outgoing) {
+    return outgoing.isHeld() && !outgoing.round.isSentByMate(outgoing.stop);
+  }
+
+  private void setTimer() {
+    if (!isTimerSet && !waiting.isEmpty()) {
+      isTimerSet = true;
+      out.schedule(
+          Math.max(1, waiting.getFirst().readyAtMillis + waitMillis - out.nowMillis()),
+          () -> {
+            isTimerSet = false;
+            releaseReadyBy(out.nowMillis() - waitMillis);
+            setTimer();
+          });
+    }
+  }
+}

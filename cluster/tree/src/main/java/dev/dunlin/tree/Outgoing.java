@@ -1,0 +1,69 @@
+package dev.dunlin.tree;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a runner has for one hop of one round. It is rows at first, and messages once it is packed.
+ * A spare packs only what the owner seems not to send.
+ */
+final class Outgoing {
+  final Round round;
+  final Station.Stop stop;
+  final long readyAtMillis;
+
+  /** Any one thread may get them. Null once they are taken to be packed. */
+  private @Nullable Supplier<List<LaneRows>> rows;
+
+  /**
+   * By the digit of their way, or null for one that was not sealed. Empty until it is packed, and
+   * if nothing is kept.
+   */
+  private byte[][] messages = {};
+
+  private long bytes;
+
+  Outgoing(Round round, Station.Stop stop, List<Part> parts, long nowMillis) {
+    this.round = round;
+    this.stop = stop;
+    readyAtMillis = nowMillis;
+    rows = () -> Cover.merge(parts);
+    bytes = Part.bytesOf(parts);
+  }
+
+  /** About how much memory it takes. */
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isHeld() {
+    return rows != null;
+  }
+
+  Supplier<List<LaneRows>> takeRows() {
+    Supplier<List<LaneRows>> taken = requireNonNull(rows);
+    rows = null;
+    return taken;
+  }
+
+  /** It was not packed after all. */
+  void putBack(List<LaneRows> lanes) {
+    rows = () -> lanes;
+  }
+
+  void keep(byte[][] packed) {
+    messages = packed;
+    bytes = 0;
+    for (byte[] message : packed) {
+      bytes += message == null ? 0 : message.length;
+    }
+  }
+
+  Optional<byte[]> message(int digit) {
+    return digit < messages.length ? Optional.ofNullable(messages[digit]) : Optional.empty();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.dunlin.tree;
+
+import static dev.dunlin.tree.Totals.expect;
+import static dev.dunlin.tree.Totals.randomSections;
+import static dev.dunlin.tree.Totals.totals;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Section;
+import dev.dunlin.overlay.Founding;
+import dev.dunlin.overlay.Member;
+import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.overlay.Terms;
+import dev.dunlin.tree.Totals.Cell;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trees in which each of 11 shards has an owner and two spares. Some places are vacant. */
+class RacingTest {
+  private static final int NODES = 33;
+  private static final long KEPT_MILLIS = 3_000;
+
+  private final Random random = new Random(1);
+  private final Map<Cell, Long> expected = new HashMap<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 32})
+  void sparesSendNothingWhileTheirOwnersAreOnTime(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    runRound(forest, _ -> true);
+    forest.runFor(200, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    assertThat(forest.sent).allMatch(message -> forest.owners().contains(message.from()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 32})
+  void anyOneRunnerOfEachShardIsEnough(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    List<NodeId> live =
+        forest.roster.shards().stream().map(shard -> shard.group().get(random.nextInt(3))).toList();
+    forest.isLost = message -> !live.contains(message.to());
+    runRound(forest, live::contains);
+    forest.runFor(Forest.RACING.askMillis() - 1, random);
+
+    requireDelivered(forest, live);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 32})
+  void runnersAskForWhatIsLost(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    forest.isLost = _ -> random.nextInt(3) == 0;
+    runRound(forest, _ -> true);
+    forest.runFor(100, random);
+    forest.isLost = _ -> false;
+    forest.runFor(KEPT_MILLIS - 200, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    assertThat(forest.stranded).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 32})
+  void sparesResendForAnOwnerThatHasReachedOnlyThem(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    Shard shard = forest.roster.shards().getFirst();
+    forest.isLost =
+        message -> message.from().equals(shard.owner()) && !shard.group().contains(message.to());
+    runRound(forest, _ -> true);
+    forest.runFor(1_000, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+  }
+
+  @Test
+  void onlyAnOwnerIsStrandedWhenWhatItLacksIsNoLongerKept() {
+    Forest forest = new Forest(rosterOf(32));
+    Shard shard = forest.roster.shards().getFirst();
+    forest.isLost = message -> shard.group().contains(message.to());
+    runRound(forest, _ -> true);
+    forest.runFor(KEPT_MILLIS + 200, random);
+    forest.isLost = _ -> false;
+    forest.runFor(1_000, random);
+
+    assertThat(forest.stranded).containsExactly(shard.owner());
+  }
+
+  private static Roster rosterOf(int width) {
+    List<Member> members =
+        IntStream.range(0, NODES)
+            .mapToObj(i ->
+                new Member(new NodeId(i), "n:" + i, "m" + i, "", 1, false, false, false, false, 1))
+            .toList();
+    Roster founded = Founding.roster(members, 1, 3, width, false);
+    Roster started =
+        new Roster(1, 2, members, founded.shards(), width, false, NODES)
+            .foundedAs(1, founded.large());
+    return Terms.assign(founded, started, List.of());
+  }
+
+  /** Has some runners send one round, in any order. */
+  private void runRound(Forest forest, Predicate<NodeId> sends) {
+    List<Runnable> all = new ArrayList<>();
+    for (Shard shard : forest.roster.shards()) {
+      List<Section> sections = randomSections(forest, random);
+      sections.forEach(section -> expect(forest, 0, 1, section, expected));
+      shard.group().stream()
+          .filter(sends)
+          .forEach(
+              runner -> all.add(() -> forest.trees.get(runner).send(shard.id(), 0, 1, sections)));
+    }
+    Collections.shuffle(all, random);
+    for (Runnable send : all) {
+      send.run();
+      forest.step(random);
+    }
+  }
+
+  /** Each of these runners has got just what is meant for its shard and its owner. */
+  private void requireDelivered(Forest forest, Collection<NodeId> runners) {
+    for (int rank = 0; rank < 3; rank++) {
+      Map<Forest.Key, Trees.Delivery> byOwner = new HashMap<>();
+      for (Shard shard : forest.roster.shards()) {
+        List<NodeId> own = shard.group().stream().filter(runners::contains).toList();
+        Forest.Key key = new Forest.Key(own.get(rank % own.size()), 0, 1);
+        assertThat(forest.delivered).containsKey(key);
+        byOwner.put(new Forest.Key(shard.owner(), 0, 1), forest.delivered.get(key));
+      }
+      assertThat(totals(forest, byOwner)).isEqualTo(expected);
+    }
+  }
+}

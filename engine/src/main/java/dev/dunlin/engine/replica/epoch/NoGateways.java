@@ -1,0 +1,43 @@
+package dev.dunlin.engine.replica.epoch;
+
+import dev.dunlin.core.Section;
+import dev.dunlin.plan.Catalog;
+import java.time.Instant;
+import java.util.List;
+
+/** See {@link Gateways#NONE}. */
+final class NoGateways implements Gateways {
+  @Override
+  public void admitArrivals() {}
+
+  @Override
+  public int waitingCount() {
+    return 0;
+  }
+
+  @Override
+  public List<Section> take(long epoch, Catalog catalog) {
+    return List.of();
+  }
+
+  @Override
+  public void answered(long epoch, int heardCount, List<Section> unusual) {}
+
+  @Override
+  public void cutOff(long epoch) {}
+
+  @Override
+  public int guestCount() {
+    return 0;
+  }
+
+  @Override
+  public int guestsPast(long epoch) {
+    return 0;
+  }
+
+  @Override
+  public List<Instant> guestClocksAt(long epoch) {
+    return List.of();
+  }
+}

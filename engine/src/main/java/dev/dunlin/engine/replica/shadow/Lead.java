@@ -1,0 +1,24 @@
+package dev.dunlin.engine.replica.shadow;
+
+import dev.dunlin.core.ShardId;
+
+/**
+ * What an owner tells its spares: how the routing term began, how far it has got, and what its
+ * barriers say that only it can know.
+ *
+ * @param resentAfter in this term, rounds up to this epoch lack the shard's rows
+ * @param firstLive the first epoch that no shard had closed when the term began
+ * @param diskBytesMax what the disks let one of its passes hold. A spare must flood no later
+ * @param storedCut the last cut that the shard has on three nodes
+ * @param shortages the bits of all that it, or a node for which it speaks, is short of
+ */
+public record Lead(
+    ShardId shard,
+    long routing,
+    long resentAfter,
+    long firstLive,
+    long finished,
+    long diskBytesMax,
+    long storedCut,
+    long shortages)
+    implements ReplicaMessage {}
