@@ -108,6 +108,7 @@ public final class LocalShards {
   private Runnable shadowsCanGoOn = () -> {};
   private int history;
   private boolean hasSpares;
+  private int evenShare = 1;
 
   public LocalShards(
       CatalogHistory catalogHistory,
@@ -232,6 +233,24 @@ public final class LocalShards {
         .toList();
   }
 
+  /** The recent changes of the shards that it runs and does not own, but for halves. */
+  public long copiesRecentBytes() {
+    return localShards.values().stream()
+        .filter(localShard -> !localShard.isOwned && !isHalf(localShard.id()))
+        .mapToLong(localShard -> localShard.worker().footprint().recentBytes())
+        .sum();
+  }
+
+  /** Whether it could own all that it runs, with no write waiting for memory. */
+  public boolean hasRoomForCopies() {
+    return footprints().stream().mapToLong(Footprint::recentBytes).sum() <= memory.recentBytesMax();
+  }
+
+  /** How many times its even share of the shards it owns, as after a failover, and at least 1. */
+  double ownedOverShare() {
+    return Math.max(1, (double) owned.size() / evenShare);
+  }
+
   void setTight(boolean tight) {
     readFrontier.setTight(tight);
     localShards.values().forEach(localShard -> localShard.readFrontier.setTight(tight));
@@ -277,6 +296,7 @@ public final class LocalShards {
    */
   public void adopt(Ring ring, NodeId self, Collection<Shard> copies, Optional<ShardId> asSpare) {
     listener = null;
+    evenShare = Math.ceilDiv(ring.roster().shards().size(), ring.roster().members().size());
     hasSpares = ring.roster().hasGuests();
     spare = asSpare;
     boolean keepsHistory = history == ring.roster().histories().current();

@@ -43,6 +43,11 @@ public final class ResourcePressure {
 
   private static final long PASS_BYTES_MIN = 256 << 10;
 
+  /** The joint limit on the heap still holds. */
+  private static final double FAILOVER_GROWTH_MAX = 1.5;
+
+  private static final long HOLD_LOG_GAP_MILLIS = 30_000;
+
   private final Environment environment;
   private final LocalShards localShards;
   private final RequestMemory.Account firmBytes;
@@ -61,6 +66,7 @@ public final class ResourcePressure {
   private boolean haveMostSpareMemory;
   private boolean areMostShortOfCpu;
   private long recentBytes;
+  private long nextHoldLogMillis = Long.MIN_VALUE;
   private long remedyPendingAt = Long.MIN_VALUE;
   private double inputRows;
   private double changeBytes;
@@ -221,11 +227,9 @@ public final class ResourcePressure {
 
     hasRoomForBuilds = stateBytes < stateBytesMax / 16 * 15;
     // Recent changes have yet to be written.
-    long recentBytesMax =
-        Math.min(
-            memory.recentBytesMax() / (isFull ? 2 : 1),
-            Math.max(
-                RECENT_BYTES_MIN, Math.min(diskRoomBytes, absentDiskRoomBytes) / RECENT_IN_ROOM));
+    long onDiskBytesMax =
+        Math.max(RECENT_BYTES_MIN, Math.min(diskRoomBytes, absentDiskRoomBytes) / RECENT_IN_ROOM);
+    long recentBytesMax = Math.min(memory.recentBytesMax() / (isFull ? 2 : 1), onDiskBytesMax);
     Room room = environment.disks().room();
     // One small write can make views rewrite all their rows, which only a halt can stop.
     long passBytes =
@@ -240,6 +244,14 @@ public final class ResourcePressure {
     // The free bytes do not show these yet, and this disk gets as much from two other owners.
     // Past their floor, recent changes are bounded by the room itself.
     long unwrittenBytes = Founding.GROUP_SIZE * Math.min(recentBytes, 2 * RECENT_BYTES_MIN);
+    // Inherited shards and copies borrow the room that is kept for a failover.
+    double growth = Math.min(localShards.ownedOverShare(), FAILOVER_GROWTH_MAX);
+    long ownedBytesMax = Math.min(Math.round(growth * (double) recentBytesMax), onDiskBytesMax);
+    boolean holdsUpWrites =
+        recentBytes - localShards.copiesRecentBytes() > ownedBytesMax || isOverdrawn;
+    if (holdsUpWrites && !localShards.owned().isEmpty()) {
+      logHold(ownedBytesMax);
+    }
     shortages =
         (room.isShort() ? Shortage.DISK.bit() : 0)
             | (room.isSpent() ? Shortage.DISK_FOR_DELETES.bit() : 0)
@@ -252,7 +264,19 @@ public final class ResourcePressure {
                 ? Shortage.SPARE_MEMORY.bit()
                 : 0)
             | (isTight ? Shortage.RECENT_FOR_BUILDS.bit() : 0)
-            | (recentBytes > recentBytesMax || isOverdrawn ? Shortage.RECENT.bit() : 0);
+            | (holdsUpWrites ? Shortage.RECENT.bit() : 0);
+  }
+
+  private void logHold(long recentBytesMax) {
+    long nowMillis = environment.eventLoop().nowMillis();
+    if (nowMillis >= nextHoldLogMillis) {
+      nextHoldLogMillis = nowMillis + HOLD_LOG_GAP_MILLIS;
+      environment
+          .observer()
+          .log(
+              "all writes wait for the next checkpoint: this node has %d MB of recent changes, and may have %d MB"
+                  .formatted(recentBytes >> 20, recentBytesMax >> 20));
+    }
   }
 
   /** Says whether writes are to wait for it. That helps only while they have much under way. */

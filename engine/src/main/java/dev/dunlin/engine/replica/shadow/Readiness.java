@@ -22,8 +22,12 @@ final class Readiness {
   /** Once it has, a hiccup up to this long does not count against it. */
   private static final long RELAPSE_MILLIS = 500;
 
+  /** Recent changes grow until each checkpoint, so they must have fitted for longer than that. */
+  private static final long ROOMY_MILLIS = 3_000;
+
   private OptionalLong askedAtMillis = OptionalLong.empty();
   private long behindAtMillis;
+  private long lacksRoomUntilMillis = Long.MIN_VALUE;
   private boolean hasWrites;
   private boolean isLevel;
   private boolean isSteady;
@@ -43,6 +47,11 @@ final class Readiness {
     behindAtMillis = nowMillis;
     isLevel = false;
     isSteady = false;
+  }
+
+  /** If the node owned all that it runs, every write would now wait for its memory. */
+  void lackedRoom(long nowMillis) {
+    lacksRoomUntilMillis = nowMillis + ROOMY_MILLIS;
   }
 
   void tookWrite() {
@@ -71,7 +80,7 @@ final class Readiness {
   }
 
   boolean isReady(Urgency urgency, long nowMillis) {
-    return isSteady
+    return (isSteady && (nowMillis >= lacksRoomUntilMillis || urgency.isPressing()))
         || (urgency == Urgency.SLOW_OWNER && isLevel)
         || waitedMillis(nowMillis) >= urgency.patienceMillis;
   }

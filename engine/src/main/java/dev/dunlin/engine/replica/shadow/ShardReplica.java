@@ -123,6 +123,9 @@ final class ShardReplica {
       reportAtMillis = nowMillis() + REPORT_MILLIS;
       log("is %d ms behind its owner".formatted(lagMillis().orElseThrow()));
     }
+    if (!localShards.hasRoomForCopies()) {
+      readiness.lackedRoom(nowMillis());
+    }
     if (!isAwaited) {
       readiness.notAsked();
     } else if (localShards.hasCatalog(id)) {

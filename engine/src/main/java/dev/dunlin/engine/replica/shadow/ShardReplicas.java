@@ -363,8 +363,10 @@ public final class ShardReplicas {
       return;
     }
     long openingsLeft =
-        catchUpsMax()
-            - running.values().stream().filter(one -> one.replica().isCatchingUp()).count();
+        localShards.copiesRecentBytes() > environment.memory().recentBytesMax() / 2
+            ? 0
+            : catchUpsMax()
+                - running.values().stream().filter(one -> one.replica().isCatchingUp()).count();
     for (Running one : running.values()) {
       if (givesWay(one) && !localShards.owned().isEmpty()) {
         // This node's own shards need the cores.
