@@ -43,10 +43,12 @@ final class Rests {
   private static final int STARVED_SAMPLES = 3;
 
   /**
-   * So many ticks in a row, each over twice as long as it should be, show that sooner. Nobody waits
-   * for this node, so a loop that falls behind gets ever longer ticks, and ever fewer samples.
+   * So many late ticks in a row show that sooner, if they span a sample. Nobody waits for this
+   * node, so a loop that falls behind gets ever longer ticks, and ever fewer samples.
    */
   private static final int LATE_TICKS = 3;
+
+  private static final double LATE_FACTOR = 1.5;
 
   /** Each rest is twice as long as the last, between these bounds. */
   private static final long REST_MILLIS_MIN = 15_000;
@@ -72,6 +74,7 @@ final class Rests {
   private int ticks;
   private int starvedSamples;
   private int lateTicks;
+  private long onTimeAtMillis;
   private OptionalLong tickedAtMillis = OptionalLong.empty();
 
   /** How many samples in a row have called for a change, and the random wait for that one. */
@@ -96,7 +99,10 @@ final class Rests {
   /** Call at each tick, on a node that has a shard to run as a spare. */
   void review(Standing standing, long nowMillis) {
     wasAhead |= standing.isAhead();
-    lateTicks = nowMillis - tickedAtMillis.orElse(nowMillis) > 2 * tickMillis ? lateTicks + 1 : 0;
+    boolean isLate =
+        nowMillis - tickedAtMillis.orElse(nowMillis) > LATE_FACTOR * (double) tickMillis;
+    lateTicks = isLate ? lateTicks + 1 : 0;
+    onTimeAtMillis = isLate ? onTimeAtMillis : nowMillis;
     tickedAtMillis = OptionalLong.of(nowMillis);
     long millis = nowMillis - sampledAtMillis.orElse(nowMillis);
     ticks++;
@@ -124,7 +130,7 @@ final class Rests {
     if (isResting && streak > randomSamples) {
       change(nowMillis);
     } else if (starvedSamples >= STARVED_SAMPLES
-        || lateTicks >= LATE_TICKS
+        || (lateTicks >= LATE_TICKS && nowMillis - onTimeAtMillis >= SAMPLE_MILLIS)
         || streak >= randomSamples + patience) {
       begin(nowMillis);
     }
