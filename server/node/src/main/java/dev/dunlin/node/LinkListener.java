@@ -45,7 +45,7 @@ final class LinkListener implements AutoCloseable {
 
   private final EventLoop loop = Transport.newLoop("clients");
   private final PendingConnections pendingConnections =
-      new PendingConnections(OpenFiles.allow(LOBBY_PLACES), LOGIN_TIME_MAX);
+      new PendingConnections(Math.min(LOBBY_PLACES, OpenFiles.forLogins()), LOGIN_TIME_MAX);
   private final UnreadInput unread = new UnreadInput(Runtime.getRuntime().maxMemory() / 16);
   private final AcceptQueue acceptQueue = new AcceptQueue();
   private final Optional<Tls> tls;

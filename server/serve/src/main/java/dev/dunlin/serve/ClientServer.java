@@ -58,14 +58,14 @@ public final class ClientServer {
     database = monitor.database();
     logins = new Logins(database, admin);
     clientMemory = new ClientMemory(memory.clientBytesMax(), scratch, memory.requests());
-    int seatCount = OpenFiles.allow(memory.clientsMax());
-    directSeats = new Seats(seatCount);
+    Seats.Pool seats = new Seats.Pool(OpenFiles.forClients(), memory.clientsMax());
+    directSeats = new Seats(seats);
     Sharing sharing =
         new Sharing(
             new SharedFeeds(memory, monitor.subscriberCount(), System::nanoTime),
             new SharedLookups(database));
-    postgres = new PostgresServer(logins, clientMemory, sharing, new Seats(seatCount));
-    http = new HttpServer(monitor, logins, clientMemory, sharing, new Seats(seatCount), hosts);
+    postgres = new PostgresServer(logins, clientMemory, sharing, new Seats(seats));
+    http = new HttpServer(monitor, logins, clientMemory, sharing, new Seats(seats), hosts);
   }
 
   /** Blocks until the connection ends, and closes it. */

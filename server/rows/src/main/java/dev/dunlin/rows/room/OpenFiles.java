@@ -3,17 +3,24 @@ package dev.dunlin.rows.room;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
-/** Keeps clients from taking the open files that the node needs for its data and its peers. */
+/**
+ * Keeps clients from taking the open files that the node needs for its data and its peers. Clients
+ * get half of the process's limit, those who have yet to log in a sixth, and the node the rest.
+ */
 public final class OpenFiles {
-  /** One for each of three protocols, one for those who have yet to log in, and the node's. */
-  private static final int SHARES = 6;
-
   private OpenFiles() {}
 
-  /** As many connections as are wanted, or as one share of the process's limit allows. */
-  public static int allow(int wanted) {
+  public static int forClients() {
+    return share(2);
+  }
+
+  public static int forLogins() {
+    return share(6);
+  }
+
+  private static int share(int divisor) {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? Math.clamp(system.getMaxFileDescriptorCount() / SHARES, 1, wanted)
-        : wanted;
+        ? Math.clamp(system.getMaxFileDescriptorCount() / divisor, 1, Integer.MAX_VALUE)
+        : Integer.MAX_VALUE;
   }
 }

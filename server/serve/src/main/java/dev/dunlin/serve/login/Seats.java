@@ -6,7 +6,6 @@ import dev.dunlin.serve.ClientConnection;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -17,9 +16,28 @@ public final class Seats {
   private static final int RESERVED_MAX = 4;
   private static final Duration LOOK = Duration.ofMillis(500);
 
-  private final int count;
-  private final int reserved;
-  private final AtomicInteger taken = new AtomicInteger();
+  /**
+   * The seats of all three protocols. Each protocol has a sixteenth to itself, and the rest go to
+   * whoever comes first.
+   */
+  public static final class Pool {
+    private static final int PROTOCOLS = 3;
+
+    private final int protocolMax;
+    private final int ownCount;
+    private int commonLeft;
+
+    public Pool(int count, int protocolMax) {
+      this.protocolMax = protocolMax;
+      ownCount = Math.max(count / 16, Math.clamp(count / PROTOCOLS, 1, 2 * RESERVED_MAX));
+      commonLeft = Math.max(0, count - PROTOCOLS * ownCount);
+    }
+  }
+
+  /** Its lock guards {@code taken} too. */
+  private final Pool pool;
+
+  private int taken;
 
   /** Those of users who could be barred. One thread watches them all, while there are any. */
   private final Set<Seat> watched = ConcurrentHashMap.newKeySet();
@@ -47,24 +65,29 @@ public final class Seats {
     @Override
     public void close() {
       watched.remove(this);
-      taken.decrementAndGet();
+      synchronized (pool) {
+        pool.commonLeft += taken-- > pool.ownCount ? 1 : 0;
+      }
     }
   }
 
-  public Seats(int count) {
-    this.count = count;
-    reserved = Math.min(RESERVED_MAX, count / 2);
+  public Seats(Pool pool) {
+    this.pool = pool;
   }
 
   /** Throws an error for the client if none is left for it. */
   public Seat take(Principal principal, ClientConnection connection) {
-    int number = taken.incrementAndGet();
-    if (number > count || (number > count - reserved && !principal.administers())) {
-      taken.decrementAndGet();
-      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already")
-          .withDetail(
-              "This node takes %d, and keeps %d of those for administrators. Close one, or use another node."
-                  .formatted(count, reserved));
+    boolean administers = principal.administers();
+    synchronized (pool) {
+      int count = Math.min(pool.protocolMax, Math.max(taken, pool.ownCount) + pool.commonLeft);
+      int reserved = Math.min(RESERVED_MAX, count / 2);
+      if (taken >= (administers ? count : count - reserved)) {
+        throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already")
+            .withDetail(
+                "This node takes %d, and keeps %d of those for administrators. Close one, or use another node."
+                    .formatted(count, reserved));
+      }
+      pool.commonLeft -= ++taken > pool.ownCount ? 1 : 0;
     }
     Seat seat = new Seat(principal, connection);
     if (!principal.isBuiltIn()) {
