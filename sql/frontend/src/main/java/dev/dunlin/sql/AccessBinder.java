@@ -1,5 +1,12 @@
 package dev.dunlin.sql;
 
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Map;
+import dev.dunlin.plan.access.Limit;
+import dev.dunlin.sql.grammar.SqlParser.GrantByDefaultContext;
+import dev.dunlin.sql.grammar.SqlParser.SetLimitContext;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.access.AccessChange;
@@ -37,10 +44,14 @@ import org.antlr.v4.runtime.Token;
  */
 record AccessBinder(Binding binding) {
   private static final String INVALID_GRANT = "0LP01";
+  private static final Map<String, Power> POWERS_OF_ROLES =
+      Map.of("pg_read_all_data", Power.READ_ALL, "pg_write_all_data", Power.WRITE_ALL);
 
   AccessChange bind(AccessContext node) {
     return switch (node) {
       case SetUserContext set -> setUser(set);
+      case SetLimitContext set -> new AccessChange.SetUser(false, user(set.user()), Optional.empty(), Set.of(), Set.of(), LimitBinder.bind(set), List.of());
+      case GrantByDefaultContext grant -> grantByDefault(grant);
       case DropUserContext drop ->
           new AccessChange.DropUsers(users(drop.users()), drop.EXISTS() != null);
       case CreateSchemaContext create ->
@@ -69,7 +80,20 @@ record AccessBinder(Binding binding) {
     if (node.CREATE() != null && node.USER() != null) {
       added.add(Power.LOGIN);
     }
+    Map<Limit, Long> limits = new EnumMap<>(Limit.class);
+    List<String> roles = new ArrayList<>();
     for (UserOptionContext option : node.userOption()) {
+      if (option.users() != null) {
+        roles.addAll(withoutPowers(users(option.users()), added));
+        continue;
+      }
+      if (option.wholeNumber() != null) {
+        if (!Names.keyword(option.getStart()).equals("CONNECTION")) {
+          throw unsupportedOption();
+        }
+        limits.put(Limit.MAX_CONNECTIONS, LimitBinder.value(Limit.MAX_CONNECTIONS, option.wholeNumber().getText()));
+        continue;
+      }
       if (option.getChildCount() > 1) {
         String password = option.string() == null ? "" : Literals.string(option.string());
         verifier = Optional.of(password.isEmpty() ? "" : binding.context().verifier(password));
@@ -90,13 +114,38 @@ record AccessBinder(Binding binding) {
         case "PASSWORD" ->
             throw new SqlException(
                 SqlState.SYNTAX_ERROR, "PASSWORD takes a text in single quotes, or NULL");
-        default ->
-            throw SqlException.notSupported(
-                "an option of a user other than PASSWORD, [NO]LOGIN and [NO]SUPERUSER");
+        default -> throw unsupportedOption();
       }
     }
     return new AccessChange.SetUser(
-        node.CREATE() != null, user(node.user()), verifier, added, removed);
+        node.CREATE() != null, user(node.user()), verifier, added, removed, limits, roles);
+  }
+
+  private static SqlException unsupportedOption() {
+    return SqlException.notSupported(
+        "an option of a user other than PASSWORD, [NO]LOGIN, [NO]SUPERUSER, CONNECTION LIMIT and IN ROLE");
+  }
+
+  /** Adds the powers that PostgreSQL's own roles among these stand for, and gives the others. */
+  private static List<String> withoutPowers(List<String> roles, Set<Power> powers) {
+    roles.stream().map(POWERS_OF_ROLES::get).filter(Objects::nonNull).forEach(powers::add);
+    return roles.stream().filter(role -> !POWERS_OF_ROLES.containsKey(role)).toList();
+  }
+
+  private AccessChange grantByDefault(GrantByDefaultContext node) {
+    boolean revokes = node.REVOKE() != null;
+    if (revokes != (node.FROM() != null)) {
+      throw Errors.unexpected((revokes ? node.TO() : node.FROM()).getSymbol());
+    }
+    if (!Names.of(node.label()).equals("tables")) {
+      throw Errors.unsupported(node.label(), "default privileges on these objects");
+    }
+    return new AccessChange.GrantByDefault(
+        revokes,
+        privileges(node.privilege()),
+        node.creators == null ? List.of(binding.context().user()) : users(node.creators),
+        node.name().stream().map(Names::dotted).distinct().toList(),
+        users(node.grantees));
   }
 
   private AccessChange grant(GrantContext node) {
@@ -121,7 +170,7 @@ record AccessBinder(Binding binding) {
         throw Errors.unsupported(node.objects, "a grant on these objects");
       }
       return new AccessChange.Grant(
-          revokes, privileges(node), List.of(), users, schemas.getFirst());
+          revokes, privileges(node.privilege()), List.of(), users, schemas.getFirst());
     }
     if (!schemas.isEmpty() && !schemas.contains(Schemas.PUBLIC)) {
       return onSchemas(node, schemas, users);
@@ -129,7 +178,7 @@ record AccessBinder(Binding binding) {
     if (node.ON() != null && node.kind == null) {
       return new AccessChange.Grant(
           revokes,
-          privileges(node),
+          privileges(node.privilege()),
           node.name().stream().map(binding.searchPath()::ofExisting).toList(),
           users);
     }
@@ -137,6 +186,11 @@ record AccessBinder(Binding binding) {
       throw Errors.unsupported(node.users(), "PUBLIC in a grant that is not on tables or views");
     }
     Set<Power> powers = EnumSet.noneOf(Power.class);
+    if (node.ON() == null) {
+      List<String> roles =
+          node.privilege().stream().map(role -> Names.of(role.getStart())).distinct().toList();
+      return new AccessChange.Empower(revokes, powers, users, withoutPowers(roles, powers));
+    }
     node.privilege().forEach(privilege -> power(privilege, node).ifPresent(powers::add));
     return new AccessChange.Empower(revokes, powers, users);
   }
@@ -158,11 +212,8 @@ record AccessBinder(Binding binding) {
 
   /** Empty for what every user has. */
   private static Optional<Power> power(PrivilegeContext privilege, GrantContext node) {
-    String what =
-        Names.of(privilege.getStart()) + (node.kind == null ? "" : " on " + Names.of(node.kind));
+    String what = Names.of(privilege.getStart()) + " on " + Names.of(node.kind);
     return switch (what) {
-      case "pg_read_all_data" -> Optional.of(Power.READ_ALL);
-      case "pg_write_all_data" -> Optional.of(Power.WRITE_ALL);
       case "create on schema", "all on schema" -> Optional.of(Power.CREATE_VIEWS);
       case "usage on schema", "connect on database" -> {
         Errors.refuse(node.REVOKE(), "revoking " + what);
@@ -172,9 +223,10 @@ record AccessBinder(Binding binding) {
     };
   }
 
-  private static Set<Privilege> privileges(GrantContext node) {
+  private static Set<Privilege> privileges(List<PrivilegeContext> nodes) {
     Set<Privilege> privileges = EnumSet.noneOf(Privilege.class);
-    for (PrivilegeContext given : node.privilege()) {
+    for (PrivilegeContext given : nodes) {
+      Errors.refuse(given.names(), "a grant on columns");
       String word = Names.of(given.getStart()).toUpperCase(Locale.ROOT);
       List<Privilege> meant =
           Stream.of(Privilege.values())

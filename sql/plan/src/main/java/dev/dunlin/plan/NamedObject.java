@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
@@ -98,13 +99,16 @@ public record NamedObject(Kind kind, String name, RelationId table) {
           Stream.concat(all(Kind.RELATION, grant.relations()), all(Kind.USER, grant.users()));
       case AccessChange.GrantOnSchemas grant ->
           Stream.concat(all(Kind.SCHEMA, grant.schemas()), all(Kind.USER, grant.users()));
-      case AccessChange.Empower empower -> all(Kind.USER, empower.users());
+      case AccessChange.Empower empower -> all(Kind.USER, Lists.concat(empower.users(), empower.roles()));
+      case AccessChange.GrantByDefault grant ->
+          Stream.concat(all(Kind.SCHEMA, grant.schemas()), all(Kind.USER, Lists.concat(grant.creators(), grant.users())));
+      case AccessChange.Protect protect -> one(Kind.RELATION, protect.view());
       case AccessChange.CreateSchema create -> one(Kind.USER, create.owner());
       case AccessChange.DropSchemas drop -> all(Kind.SCHEMA, drop.names());
       case AccessChange.Comment comment ->
           one(comment.subject().isSchema() ? Kind.SCHEMA : Kind.RELATION, comment.subject().name());
       case AccessChange.DropUsers drop -> all(Kind.USER, drop.users());
-      case AccessChange.SetUser set -> set.creates() ? Stream.empty() : one(Kind.USER, set.name());
+      case AccessChange.SetUser set -> Stream.concat(all(Kind.USER, set.roles()), set.creates() ? Stream.empty() : one(Kind.USER, set.name()));
       case AccessChange.Reassign reassign ->
           Stream.concat(all(Kind.USER, reassign.users()), one(Kind.USER, reassign.standby()));
     };

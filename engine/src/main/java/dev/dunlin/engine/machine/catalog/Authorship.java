@@ -1,6 +1,9 @@
 package dev.dunlin.engine.machine.catalog;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.access.Access;
+import java.util.Optional;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.plan.Definition;
@@ -37,6 +40,24 @@ public final class Authorship {
       return;
     }
     Permissions permissions = new Permissions(user, catalog);
+    checkRights(definition, permissions, catalog);
+    added(definition, catalog).ifPresent(permissions::checkMayAdd);
+  }
+
+  private static Optional<Relation> added(Definition definition, CatalogVersion before) {
+    Optional<Relation> defined =
+        switch (definition) {
+          case Definition.Create create -> Optional.of(create.relation());
+          case Definition.Replace replace -> Optional.of(replace.views().getFirst());
+          case Definition.ReplacePlain replace -> Optional.of(replace.view());
+          default -> Optional.empty();
+        };
+    return defined.filter(relation -> before.find(relation.name()).isEmpty());
+  }
+
+  private static void checkRights(
+      Definition definition, Permissions permissions, CatalogVersion catalog) {
+    User user = permissions.user();
     switch (definition) {
       case Definition.Create(Relation.Table _, boolean _) ->
           throw Permissions.denied("to create a table");
@@ -93,7 +114,7 @@ public final class Authorship {
       }
       case Definition.Restore _ -> throw Permissions.denied("to restore a backup");
       case Definition.ChangeConnector _ -> throw deniedConnectors();
-      case Definition.Uncommitted uncommitted -> check(uncommitted.creation(), author, catalog);
+      case Definition.Uncommitted uncommitted -> check(uncommitted.creation(), user.id(), catalog);
       // Each step is checked as it is applied, and only its own session knows a holder.
       case Definition.Batch _, Definition.Prepare _, Definition.Rollback _ -> {}
       case Definition.Drop drop -> checkDrop(drop, permissions, catalog);
@@ -102,25 +123,39 @@ public final class Authorship {
           permissions.checkOwns(comment.subject().name());
       case Definition.ChangeAccess(AccessChange change) -> {
         if (!(change instanceof AccessChange.SetUser set
-            && !set.creates()
             && set.name().equals(user.name())
-            && set.added().isEmpty()
-            && set.removed().isEmpty())) {
+            && set.keepsRights()
+            && set.limits().isEmpty())) {
           throw Permissions.denied("to change users or grants");
         }
       }
     }
   }
 
-  /** Only views have owners, so that one who is no longer an administrator keeps no table. */
+  /** Gives a new relation its owner and its default privileges. Only views have owners, so that one who is no longer an administrator keeps no table. */
   static CatalogVersion withOwner(
       Definition definition, long author, CatalogVersion before, CatalogVersion after) {
-    return definition
-        .definedName()
-        .filter(_ -> !(definition instanceof Definition.Create(Relation.Table _, boolean _)))
-        .filter(name -> before.find(name).isEmpty())
-        .map(name -> after.with(after.access().owned(name, author)))
-        .orElse(after);
+    Access access = after.access();
+    Optional<Relation> added = added(definition, before);
+    if (added.isPresent() && !(added.get() instanceof Relation.Table)) {
+      access = access.owned(added.get().name(), author);
+    }
+    if (!access.policies().defaults().isEmpty()) {
+      for (Relation made : added.map(List::of).orElseGet(() -> unstaged(before, after))) {
+        if (Permissions.getsDefaultGrants(made) && StagedName.of(made).isEmpty()) {
+          access = access.withDefaultGrants(made.name(), author);
+        }
+      }
+    }
+    return access.equals(after.access()) ? after : after.with(access);
+  }
+
+  /** The tables that have just got their names, as that of a CREATE TABLE AS does when it is full. */
+  private static List<Relation> unstaged(CatalogVersion before, CatalogVersion after) {
+    return before.relations().stream()
+        .filter(relation -> StagedName.of(relation).isPresent())
+        .flatMap(staged -> after.find(staged.id()).stream())
+        .toList();
   }
 
   /** A definition takes the numbers of its views when it is logged, long before they are live. */

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.login;
 
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -226,6 +227,34 @@ public final class Principal {
     } catch (SqlException _) {
       return false;
     }
+  }
+
+  /**
+   * By id, the values of a limit for it and its roles. An administrator has none, and nor has
+   * anybody while the node has no catalog.
+   */
+  public Map<Long, Long> limits(Limit limit) {
+    try {
+      User user = user();
+      return user.has(Power.SUPERUSER)
+          ? Map.of()
+          : catalog.get().access().policies().limitsOn(user, limit);
+    } catch (SqlException _) {
+      return Map.of();
+    }
+  }
+
+  /** Its id and those of its roles, as far as this node knows now. */
+  List<Long> knownIds() {
+    try {
+      return user().ids();
+    } catch (SqlException _) {
+      return List.of();
+    }
+  }
+
+  String nameOfRole(long role) {
+    return catalog.get().access().user(role).map(User::name).orElse(name);
   }
 
   public void checkAdministers(String what) {

@@ -1,5 +1,9 @@
 package dev.dunlin.serve.login;
 
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.serve.ClientConnection;
@@ -27,6 +31,9 @@ public final class Seats {
     private final int ownCount;
     private int commonLeft;
 
+    /** By id, the seats of each user, and of each role's members at their logins. */
+    private final Map<Long, Integer> takenByRole = new HashMap<>();
+
     public Pool(int count, int protocolMax) {
       this.protocolMax = protocolMax;
       ownCount = Math.max(count / 16, Math.clamp(count / PROTOCOLS, 1, 2 * RESERVED_MAX));
@@ -48,8 +55,10 @@ public final class Seats {
   public final class Seat implements AutoCloseable {
     private final Principal principal;
     private final ClientConnection connection;
+    private final List<Long> roles;
 
     private Seat(Principal principal, ClientConnection connection) {
+      roles = principal.knownIds();
       this.principal = principal;
       this.connection = connection;
     }
@@ -67,6 +76,7 @@ public final class Seats {
       watched.remove(this);
       synchronized (pool) {
         pool.commonLeft += taken-- > pool.ownCount ? 1 : 0;
+        roles.forEach(role -> pool.takenByRole.compute(role, (_, n) -> n == 1 ? null : n - 1));
       }
     }
   }
@@ -78,7 +88,17 @@ public final class Seats {
   /** Throws an error for the client if none is left for it. */
   public Seat take(Principal principal, ClientConnection connection) {
     boolean administers = principal.administers();
+    Map<Long, Long> limits = principal.limits(Limit.MAX_CONNECTIONS);
+    Seat seat = new Seat(principal, connection);
     synchronized (pool) {
+      limits.forEach((role, limit) -> {
+        if (pool.takenByRole.getOrDefault(role, 0) >= limit) {
+          throw new SqlException(
+                  SqlState.TOO_MANY_CONNECTIONS,
+                  "too many connections for role \"%s\"".formatted(principal.nameOfRole(role)))
+              .withDetail("It may have %d on each node.".formatted(limit));
+        }
+      });
       int count = Math.min(pool.protocolMax, Math.max(taken, pool.ownCount) + pool.commonLeft);
       int reserved = Math.min(RESERVED_MAX, count / 2);
       if (taken >= (administers ? count : count - reserved)) {
@@ -88,8 +108,8 @@ public final class Seats {
                     .formatted(count, reserved));
       }
       pool.commonLeft -= ++taken > pool.ownCount ? 1 : 0;
+      seat.roles.forEach(role -> pool.takenByRole.merge(role, 1, Integer::sum));
     }
-    Seat seat = new Seat(principal, connection);
     if (!principal.isBuiltIn()) {
       watch(seat);
     }

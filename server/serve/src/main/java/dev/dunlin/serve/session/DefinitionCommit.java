@@ -53,7 +53,7 @@ final class DefinitionCommit {
       Set<RelationId> written,
       TableReads reads,
       Consumer<Optional<Database.TableChanges>> saveRows) {
-    session.waiter().beginStatement(session.settings().timeoutMillis());
+    session.startTimeout();
     try (ViewPauses pauses = new ViewPauses(session)) {
       for (int attempt = 0; ; attempt++) {
         try {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.sql.syntax.Timeouts;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -23,7 +24,7 @@ final class ErrorDetails {
 
   private ErrorDetails(Session session) {
     this.session = session;
-    millisMax = Setting.millis(session.settings().get(Setting.ERROR_SEARCH_TIMEOUT));
+    millisMax = Timeouts.millis(session.settings().get(Setting.ERROR_SEARCH_TIMEOUT));
   }
 
   /** The row in error may be one that a view is there to hide, if its condition has failed. */

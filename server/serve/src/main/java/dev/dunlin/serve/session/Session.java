@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -308,8 +309,12 @@ public final class Session implements AutoCloseable {
   }
 
   void beginStatement() {
-    waiter.beginStatement(settings.timeoutMillis());
+    startTimeout();
     deferred.beginStatement();
+  }
+
+  void startTimeout() {
+    waiter.beginStatement(settings.timeoutMillis(), principal.limits(Limit.STATEMENT_TIMEOUT).values());
   }
 
   void endTransaction(boolean committed) {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.sql.syntax.Timeouts;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
@@ -143,23 +144,6 @@ enum Setting {
     return reader.apply(text);
   }
 
-  /** The milliseconds in a value such as {@code 250} or {@code 2s}, or -1 if it is not one. */
-  static long millis(String text) {
-    Matcher parts = Pattern.compile("(\\d{1,9}) {0,9}(ms|s|min|h|d|)").matcher(text);
-    if (!parts.matches()) {
-      return -1;
-    }
-    TimeUnit unit =
-        switch (parts.group(2)) {
-          case "s" -> TimeUnit.SECONDS;
-          case "min" -> TimeUnit.MINUTES;
-          case "h" -> TimeUnit.HOURS;
-          case "d" -> TimeUnit.DAYS;
-          default -> TimeUnit.MILLISECONDS;
-        };
-    return unit.toMillis(Long.parseLong(parts.group(1)));
-  }
-
   /** As in PostgreSQL, a longer one is cut. */
   private static Optional<String> shortened(String text) {
     return Optional.of(
@@ -170,7 +154,7 @@ enum Setting {
   }
 
   private static Optional<String> duration(String text) {
-    return Optional.of(text).filter(_ -> millis(text) >= 0);
+    return Optional.of(text).filter(_ -> Timeouts.millis(text) >= 0);
   }
 
   /** A bare number counts hours eastward, and is shown as the POSIX zone that it stands for. */

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import dev.dunlin.sql.syntax.Timeouts;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
@@ -53,7 +54,7 @@ final class Settings {
   /** The time limit of a statement, or 0 for none. */
   long timeoutMillis() {
     String value = get(Setting.STATEMENT_TIMEOUT);
-    return value.equals("0") ? 0 : Setting.millis(value);
+    return value.equals("0") ? 0 : Timeouts.millis(value);
   }
 
   /** With no text, sets the default. A {@code local} value lasts until the transaction ends. */

@@ -185,6 +185,7 @@ final class SubscriptionRows implements Rows {
 
   @Override
   public Batch next(int countMax) throws IOException {
+    session.waiter().liftRoleLimits();
     try {
       session.waiter().checkCanceled();
       while (unsent.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.session;
 
+import java.util.Collection;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.io.IOException;
@@ -28,6 +29,7 @@ final class Waiter {
   private volatile CompletableFuture<?> alarm = new CompletableFuture<>();
 
   private long startNanos;
+  private long askedMillis;
   private long timeoutMillis;
 
   Waiter(Attempt checkConnected) {
@@ -38,10 +40,22 @@ final class Waiter {
     canceled = false;
   }
 
-  /** A time-out of 0 is none. */
-  void beginStatement(long timeoutMillis) {
+  /**
+   * @param askedMillis the session's own time-out, or 0 for none
+   * @param roleLimitsMillis those of its user's roles. The shortest of all counts
+   */
+  void beginStatement(long askedMillis, Collection<Long> roleLimitsMillis) {
     startNanos = System.nanoTime();
-    this.timeoutMillis = timeoutMillis;
+    this.askedMillis = askedMillis;
+    timeoutMillis = askedMillis;
+    for (long limit : roleLimitsMillis) {
+      timeoutMillis = timeoutMillis == 0 ? limit : Math.min(timeoutMillis, limit);
+    }
+  }
+
+  /** For a subscription, which is meant to go on. */
+  void liftRoleLimits() {
+    timeoutMillis = askedMillis;
   }
 
   /** Any thread may call. */

@@ -47,7 +47,7 @@ record DumpedGrants(PostgresCatalog of) {
     Map<Long, String> letters = new TreeMap<>();
     if (name.equals(Schemas.PUBLIC)) {
       access().users().stream()
-          .filter(user -> user.has(Power.CREATE_VIEWS) && !user.has(Power.SUPERUSER))
+          .filter(user -> user.powers().contains(Power.CREATE_VIEWS) && !user.has(Power.SUPERUSER))
           .forEach(user -> letters.put(user.id(), "C"));
       // pg_dump would revoke these if they were missing.
       return items(letters, List.of(item(Describing.OWNER, "UC"), item("", "U")));

@@ -158,7 +158,7 @@ record PgPrivileges(PostgresCatalog of) {
       case "pg_read_all_data" -> user.has(Power.READ_ALL);
       case "pg_write_all_data" -> user.has(Power.WRITE_ALL);
       case String name when name.startsWith("pg_") -> false;
-      default -> user(role).id() == user.id();
+      default -> user.isOrBelongsTo(user(role).id());
     };
   }
 

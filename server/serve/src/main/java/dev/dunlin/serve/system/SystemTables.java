@@ -50,7 +50,7 @@ public record SystemTables(
     NodeStatus status) {
   /** These show each user only its part. Any other is for administrators. */
   private static final Set<String> FOR_ALL_USERS =
-      Set.of("queries", "query_versions", "users", "grants");
+      Set.of("queries", "query_versions", "users", "grants", "members", "limits", "default_grants");
 
   public Optional<BindContext.VirtualRelation> find(String schema, String name) {
     if (schema.equals("dunlin") && !FOR_ALL_USERS.contains(name)) {
@@ -65,6 +65,9 @@ public record SystemTables(
           case "dunlin.version_waits" -> versionWaits();
           case "dunlin.query_versions" -> queryVersions();
           case "dunlin.users" -> new AccessTables(principal.user(), catalog.get()).users();
+          case "dunlin.members" -> new AccessTables(principal.user(), catalog.get()).members();
+          case "dunlin.limits" -> new AccessTables(principal.user(), catalog.get()).limits();
+          case "dunlin.default_grants" -> new AccessTables(principal.user(), catalog.get()).defaultGrants();
           case "dunlin.grants" -> new AccessTables(principal.user(), catalog.get()).grants();
           default -> null;
         };

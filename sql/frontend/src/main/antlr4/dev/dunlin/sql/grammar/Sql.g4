@@ -120,7 +120,10 @@ rest : ~';'* ;
 // Users and grants
 
 access
-  : (CREATE | ALTER) (USER | ROLE) user WITH? userOption*                 # setUser
+  : ALTER (USER | ROLE) user (SET label (TO | '=') optionValue | RESET label) # setLimit
+  | ALTER DEFAULT PRIVILEGES (FOR (USER | ROLE) creators=users)? (IN SCHEMA name (',' name)*)?
+    (GRANT | REVOKE) privilege (',' privilege)* ON label (TO | FROM) grantees=users # grantByDefault
+  | (CREATE | ALTER) (USER | ROLE) user WITH? userOption*                 # setUser
   | DROP (USER | ROLE) (IF EXISTS)? users                                 # dropUser
   | (GRANT | REVOKE) privilege (',' privilege)*
     (ON (ALL objects=label IN)? (kind=SCHEMA | kind=DATABASE | TABLE)? name (',' name)*)?
@@ -132,7 +135,7 @@ access
   ;
 
 // Any token is taken, so that a misplaced password is not repeated in a syntax error.
-userOption : PASSWORD (string | NULL) | ~';' ;
+userOption : PASSWORD (string | NULL) | IDENTIFIER LIMIT wholeNumber | IN ROLE users | ~';' ;
 
 users : user (',' user)* ;
 

@@ -53,6 +53,7 @@ public final class UnsupportedStatements {
           "DROP USER",
           "CREATE ROLE",
           "ALTER ROLE",
+          "ALTER DEFAULT PRIVILEGES",
           "DROP ROLE",
           "DROP TABLE",
           "CREATE INDEX",

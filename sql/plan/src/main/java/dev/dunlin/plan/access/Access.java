@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class Access {
   public static final Access NONE =
-      new Access(new TreeMap<>(), new TreeMap<>(), 0, new TreeSet<>(), Schemas.NONE, Comments.NONE);
+      new Access(new TreeMap<>(), new TreeMap<>(), 0, new TreeSet<>(), Schemas.NONE, Comments.NONE, Policies.NONE);
 
   /** In place of a user's id, for a grant to all users. */
   public static final long PUBLIC = -1;
@@ -32,6 +32,9 @@ public final class Access {
 
   /** The same for the relations' {@link Openings}, which format 7 did not have. */
   private static final long HAS_OPENINGS = 1L << 61;
+
+  /** The same for the users' {@link Roles} and the {@link Policies}, which format 8 did not have. */
+  private static final long HAS_ROLES = 1L << 60;
 
   /** A privilege that a user, or {@link #PUBLIC}, has on a relation. */
   public record Holding(long user, Privilege privilege) {}
@@ -136,6 +139,7 @@ public final class Access {
 
   private final Schemas schemas;
   private final Comments comments;
+  private final Policies policies;
 
   private Access(
       SortedMap<Long, User> users,
@@ -143,7 +147,9 @@ public final class Access {
       long lastId,
       SortedSet<String> droppedNames,
       Schemas schemas,
-      Comments comments) {
+      Comments comments,
+      Policies policies) {
+    this.policies = policies;
     this.schemas = schemas;
     this.comments = comments;
     this.droppedNames = droppedNames;
@@ -173,12 +179,45 @@ public final class Access {
     return comments;
   }
 
+  public Policies policies() {
+    return policies;
+  }
+
+  Access with(Policies others) {
+    return new Access(users, relations, lastId, droppedNames, schemas, comments, others);
+  }
+
+  /** With all that the users inherit, after a change at this position. */
+  Access resolved(long version) {
+    SortedMap<Long, User> next = new TreeMap<>(users);
+    next.replaceAll((_, user) ->
+        user.roles().equals(Roles.NONE) ? user : user.with(user.roles().resolved(this, version)));
+    return new Access(next, relations, lastId, droppedNames, schemas, comments, policies);
+  }
+
+  /** With what is granted by default on a table or view that this user has just created. */
+  public Access withDefaultGrants(String relation, long creator) {
+    Access next = this;
+    for (Policies.DefaultGrant grant :
+        policies.defaultsFor(user(creator).orElseThrow(), schemas.schemaOf(relation))) {
+      next =
+          next.withRights(
+              List.of(relation),
+              rights ->
+                  rights.with(
+                      grant.grantee(),
+                      EnumSets.changed(
+                          rights.of(grant.grantee()), Set.of(grant.privilege()), Set.of())));
+    }
+    return next;
+  }
+
   Access with(Schemas others) {
-    return new Access(users, relations, lastId, droppedNames, others, comments);
+    return new Access(users, relations, lastId, droppedNames, others, comments, policies);
   }
 
   Access with(Comments others) {
-    return new Access(users, relations, lastId, droppedNames, schemas, others);
+    return new Access(users, relations, lastId, droppedNames, schemas, others, policies);
   }
 
   public Rights rights(String relation) {
@@ -195,16 +234,18 @@ public final class Access {
   public Access renamed(String from, String to) {
     return withRights(List.of(from), _ -> Rights.NONE)
         .withRights(List.of(to), _ -> rights(from))
-        .with(comments.renamed(from, to));
+        .with(comments.renamed(from, to))
+.with(policies.renamed(from, to));
   }
 
   /** Without the rights on relations that are gone. */
   public Access keeping(Predicate<String> exists) {
     List<String> gone = relations.keySet().stream().filter(exists.negate()).toList();
     Comments left = comments.keeping(exists);
-    return gone.isEmpty() && left.equals(comments)
+    Policies kept = policies.keeping(exists);
+    return gone.isEmpty() && left.equals(comments) && kept.equals(policies)
         ? this
-        : withRights(gone, _ -> Rights.NONE).with(left);
+        : withRights(gone, _ -> Rights.NONE).with(left).with(kept);
   }
 
   /** The relations that have an owner other than {@link User#ADMIN}, or a grant. */
@@ -220,14 +261,14 @@ public final class Access {
     next.values().removeIf(Rights.NONE::equals);
     SortedMap<Long, User> datedUsers = new TreeMap<>(users);
     datedUsers.replaceAll((id, user) -> user.dated(before.user(id).orElse(user), version));
-    return new Access(datedUsers, next, lastId, droppedNames, schemas, comments);
+    return new Access(datedUsers, next, lastId, droppedNames, schemas, comments, policies);
   }
 
   /** Without the positions of grants, which mean nothing in another cluster. */
   public Access undated() {
     SortedMap<Long, User> plainUsers = new TreeMap<>(users);
-    plainUsers.replaceAll((_, user) -> user.with(User.Dates.NONE));
-    return new Access(plainUsers, relations, lastId, droppedNames, schemas, comments)
+    plainUsers.replaceAll((_, user) -> user.with(User.Dates.NONE).with(user.roles().undated()));
+    return new Access(plainUsers, relations, lastId, droppedNames, schemas, comments, policies)
         .withRights(relationNames(), rights -> new Rights(rights.owner(), rights.grants()));
   }
 
@@ -239,7 +280,7 @@ public final class Access {
   Access withOpenings(Map<String, Openings> byRelation) {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
     byRelation.forEach((name, openings) -> next.put(name, rights(name).with(openings)));
-    return new Access(users, next, lastId, droppedNames, schemas, comments);
+    return new Access(users, next, lastId, droppedNames, schemas, comments, policies);
   }
 
   /** Whether a user of this name has been dropped. Another may have it by now. */
@@ -250,12 +291,12 @@ public final class Access {
   Access rememberingDropped(String name) {
     SortedSet<String> more = new TreeSet<>(droppedNames);
     more.add(name);
-    return new Access(users, relations, lastId, more, schemas, comments);
+    return new Access(users, relations, lastId, more, schemas, comments, policies);
   }
 
   /** As a catalog snapshot of format 5 has it. */
   public Access forgettingDropped() {
-    return new Access(users, relations, lastId, new TreeSet<>(), schemas, comments);
+    return new Access(users, relations, lastId, new TreeSet<>(), schemas, comments, policies);
   }
 
   long nextId() {
@@ -266,13 +307,14 @@ public final class Access {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.put(user.id(), user);
     return new Access(
-        next, relations, Math.max(lastId, user.id()), droppedNames, schemas, comments);
+        next, relations, Math.max(lastId, user.id()), droppedNames, schemas, comments, policies);
   }
 
   Access without(User user) {
     SortedMap<Long, User> next = new TreeMap<>(users);
     next.remove(user.id());
-    return new Access(next, relations, lastId, droppedNames, schemas, comments)
+    return new Access(next, relations, lastId, droppedNames, schemas, comments, policies)
+        .with(policies.without(user.id()))
         .withRights(relationNames(), rights -> rights.with(user.id(), Set.of()));
   }
 
@@ -280,7 +322,7 @@ public final class Access {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
     names.forEach(name -> next.put(name, change.apply(rights(name))));
     next.values().removeIf(Rights.NONE::equals);
-    return new Access(users, next, lastId, droppedNames, schemas, comments);
+    return new Access(users, next, lastId, droppedNames, schemas, comments, policies);
   }
 
   /**
@@ -295,7 +337,10 @@ public final class Access {
     SortedMap<String, Openings> openings = new TreeMap<>();
     relations.forEach((name, rights) -> openings.put(name, rights.openings()));
     openings.values().removeIf(Openings.NONE::equals);
-    long flags = (hasSchemas ? HAS_SCHEMAS : 0) | (openings.isEmpty() ? 0 : HAS_OPENINGS);
+    boolean hasRoles =
+        !policies.equals(Policies.NONE)
+            || !users.values().stream().map(User::roles).allMatch(Roles.NONE::equals);
+    long flags = (hasSchemas ? HAS_SCHEMAS : 0) | (openings.isEmpty() ? 0 : HAS_OPENINGS) | (hasRoles ? HAS_ROLES : 0);
     boolean isAsInFormat5 =
         flags == 0
             && dates.isEmpty()
@@ -325,6 +370,10 @@ public final class Access {
     }
     if (!openings.isEmpty()) {
       out.writeMap(openings, (name, to) -> to.writeString(name), Openings::write);
+    }
+    if (hasRoles) {
+      users.values().forEach(user -> user.roles().write(out));
+      policies.write(out);
     }
   }
 
@@ -360,11 +409,16 @@ public final class Access {
           .forEach((name, openings) ->
               relations.computeIfPresent(name, (_, rights) -> rights.with(openings)));
     }
+    Policies policies = Policies.NONE;
+    if ((flagged & HAS_ROLES) != 0) {
+      users.replaceAll((_, user) -> user.with(Roles.read(in)));
+      policies = Policies.read(in);
+    }
     return new Access(
-        users, relations, flagged & ~(HAS_SCHEMAS | HAS_OPENINGS), droppedNames, schemas, comments);
+        users, relations, flagged & ~(HAS_SCHEMAS | HAS_OPENINGS | HAS_ROLES), droppedNames, schemas, comments, policies);
   }
 
-  private static void writeId(Long id, WireWriter out) {
+  static void writeId(Long id, WireWriter out) {
     out.writeLong(id);
   }
 

@@ -1,5 +1,6 @@
 package dev.dunlin.plan.access;
 
+import java.util.Map;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -12,10 +13,25 @@ public sealed interface AccessChange {
   /** Stands for all users in a {@link Grant}. No user can have this name. */
   String PUBLIC = "public";
 
-  /** CREATE USER or ALTER USER. An empty text as the verifier takes the password away. */
+  /**
+   * CREATE USER or ALTER USER.
+   *
+   * @param verifier an empty text takes the password away
+   * @param limits only those that change
+   * @param roles those that it joins
+   */
   record SetUser(
-      boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed)
+      boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed, Map<Limit, Long> limits, List<String> roles)
       implements AccessChange {
+    public SetUser(boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed) {
+      this(creates, name, verifier, added, removed, Map.of(), List.of());
+    }
+
+    /** Whether it changes nothing of a user but her password, and perhaps her limits. */
+    public boolean keepsRights() {
+      return !creates && added.isEmpty() && removed.isEmpty() && roles.isEmpty();
+    }
+
     @Override
     public String toString() {
       return tag() + " " + name;
@@ -24,8 +40,18 @@ public sealed interface AccessChange {
 
   record DropUsers(List<String> users, boolean ifExists) implements AccessChange {}
 
-  /** GRANT, or with {@code revokes} REVOKE, of what holds in the whole cluster. */
-  record Empower(boolean revokes, Set<Power> powers, List<String> users) implements AccessChange {}
+  /** GRANT, or with {@code revokes} REVOKE, of roles and of what holds in the whole cluster. */
+  record Empower(boolean revokes, Set<Power> powers, List<String> users, List<String> roles) implements AccessChange {
+    public Empower(boolean revokes, Set<Power> powers, List<String> users) {
+      this(revokes, powers, users, List.of());
+    }
+  }
+
+  /** ALTER DEFAULT PRIVILEGES. With no schemas named, it is for all. */
+  record GrantByDefault(boolean revokes, Set<Privilege> privileges, List<String> creators, List<String> schemas, List<String> users) implements AccessChange {}
+
+  /** Says whether a materialized view may be suspended for its owner's share. */
+  record Protect(String view, boolean isProtected) implements AccessChange {}
 
   /** GRANT or REVOKE on relations. With none named, it is on all that {@code schema} has now. */
   record Grant(
@@ -70,24 +96,40 @@ public sealed interface AccessChange {
       case CreateSchema _ -> "CREATE SCHEMA";
       case DropSchemas _ -> "DROP SCHEMA";
       case Comment _ -> "COMMENT";
+      case GrantByDefault _ -> "ALTER DEFAULT PRIVILEGES";
+      case Protect _ -> "ALTER MATERIALIZED VIEW";
     };
   }
 
   default void write(WireWriter out) {
     switch (this) {
       case SetUser set -> {
+        boolean isAsInFormat8 = set.limits().isEmpty() && set.roles().isEmpty();
         writeTexts(
             set.verifier().stream().toList(),
-            out.writeByte('S').writeBoolean(set.creates()).writeString(set.name()));
+            out.writeByte(isAsInFormat8 ? 'S' : 'L').writeBoolean(set.creates()).writeString(set.name()));
         EnumSets.write(set.added(), out);
         EnumSets.write(set.removed(), out);
+        if (!isAsInFormat8) {
+          Limit.write(set.limits(), out);
+          writeTexts(set.roles(), out);
+        }
       }
       case DropUsers drop ->
           writeTexts(drop.users(), out.writeByte('D')).writeBoolean(drop.ifExists());
       case Empower empower -> {
-        EnumSets.write(empower.powers(), out.writeByte('E').writeBoolean(empower.revokes()));
+        EnumSets.write(empower.powers(), out.writeByte(empower.roles().isEmpty() ? 'E' : 'M').writeBoolean(empower.revokes()));
         writeTexts(empower.users(), out);
+        if (!empower.roles().isEmpty()) {
+          writeTexts(empower.roles(), out);
+        }
       }
+      case GrantByDefault grant -> {
+        EnumSets.write(grant.privileges(), out.writeByte('F').writeBoolean(grant.revokes()));
+        writeTexts(grant.users(), writeTexts(grant.schemas(), writeTexts(grant.creators(), out)));
+      }
+      case Protect protect ->
+          out.writeByte('P').writeString(protect.view()).writeBoolean(protect.isProtected());
       case Grant grant -> {
         boolean isInPublic = grant.schema().equals(Schemas.PUBLIC);
         EnumSets.write(
@@ -126,15 +168,19 @@ public sealed interface AccessChange {
   static AccessChange read(WireReader in) {
     byte tag = in.readByte();
     return switch (tag) {
-      case 'S' ->
+      case 'S', 'L' ->
           new SetUser(
               in.readBoolean(),
               in.readString(),
               readTexts(in).stream().findFirst(),
               EnumSets.read(Power.class, in),
-              EnumSets.read(Power.class, in));
+              EnumSets.read(Power.class, in),
+              tag == 'S' ? Map.of() : Limit.read(in),
+              tag == 'S' ? List.of() : readTexts(in));
       case 'D' -> new DropUsers(readTexts(in), in.readBoolean());
-      case 'E' -> new Empower(in.readBoolean(), EnumSets.read(Power.class, in), readTexts(in));
+      case 'E', 'M' -> new Empower(in.readBoolean(), EnumSets.read(Power.class, in), readTexts(in), tag == 'E' ? List.of() : readTexts(in));
+      case 'F' -> new GrantByDefault(in.readBoolean(), EnumSets.read(Privilege.class, in), readTexts(in), readTexts(in), readTexts(in));
+      case 'P' -> new Protect(in.readString(), in.readBoolean());
       case 'G', 'A' ->
           new Grant(
               in.readBoolean(),

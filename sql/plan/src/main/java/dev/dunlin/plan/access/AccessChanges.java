@@ -13,6 +13,9 @@ import java.util.Set;
 /** Applies a change to users or grants: all of it, or with an error for the client none. */
 public final class AccessChanges {
   private static final int USERS_MAX = 10_000;
+  private static final int ROLES_MAX = 100;
+  private static final int DEFAULTS_MAX = 2_000;
+  private static final String INVALID_GRANT = "0LP01";
   private static final String DUPLICATE_OBJECT = "42710";
   private static final String UNDEFINED_OBJECT = "42704";
   private static final String RESERVED_NAME = "42939";
@@ -38,18 +41,78 @@ public final class AccessChanges {
       case AccessChange.CreateSchema create -> draft.createSchema(create);
       case AccessChange.DropSchemas drop ->
           drop.names().forEach(name -> draft.dropSchema(name, drop.ifExists()));
+      case AccessChange.GrantByDefault grant -> draft.grant(grant);
+      case AccessChange.Protect protect -> draft.protect(protect);
       case AccessChange.Comment comment -> draft.comment(comment);
       case AccessChange.Reassign reassign ->
           reassign.users().forEach(name -> draft.reassign(name, reassign.standby()));
     }
+    draft.resolveRoles(version);
     return catalog.level().isAtLeast(Level.V6)
         ? draft.access.dated(catalog.access(), version)
         : draft.access;
   }
 
   private void set(AccessChange.SetUser set) {
-    User before = set.creates() ? newUser(set.name()) : changeable(set.name());
-    access = access.with(before.changed(set.verifier(), set.added(), set.removed()));
+    // No other limit binds an administrator.
+    boolean isOnlyShare =
+        set.keepsRights() && set.verifier().isEmpty() && set.limits().containsKey(Limit.CPU_SHARE);
+    if (!isOnlyShare) {
+      User before = set.creates() ? newUser(set.name()) : changeable(set.name());
+      access = access.with(before.changed(set.verifier(), set.added(), set.removed()));
+    }
+    access = access.with(access.policies().limiting(existing(set.name()).id(), set.limits()));
+    set.roles().forEach(role -> join(set.name(), role, true));
+  }
+
+  private void join(String name, String role, boolean isMember) {
+    User user = changeable(name);
+    access = access.with(user.with(user.roles().changed(changeable(role).id(), isMember)));
+  }
+
+  private void resolveRoles(long version) {
+    access = access.resolved(version);
+    for (User user : access.users()) {
+      if (user.roles().since().containsKey(user.id())) {
+        throw new SqlException(
+            INVALID_GRANT, "role \"%s\" would be a member of itself".formatted(user.name()));
+      }
+      if (user.roles().since().size() > ROLES_MAX) {
+        throw new SqlException(
+            SqlState.LIMIT_EXCEEDED,
+            "role \"%s\" would belong to over %d roles".formatted(user.name(), ROLES_MAX));
+      }
+    }
+  }
+
+  private void grant(AccessChange.GrantByDefault grant) {
+    grant.schemas().forEach(this::requireSchema);
+    Policies policies = access.policies();
+    for (String creator : grant.creators()) {
+      for (String schema : grant.schemas().isEmpty() ? List.of(Policies.DefaultGrant.ANY_SCHEMA) : grant.schemas()) {
+        for (String user : grant.users()) {
+          for (Privilege privilege : grant.privileges()) {
+            var one = new Policies.DefaultGrant(existing(creator).id(), schema, idOrPublic(user), privilege);
+            policies = grant.revokes() ? policies.withoutDefaults(one::equals) : policies.with(one);
+            if (policies.defaults().size() > DEFAULTS_MAX) {
+              throw new SqlException(
+                  SqlState.LIMIT_EXCEEDED,
+                  "a cluster may have at most " + DEFAULTS_MAX + " default privileges");
+            }
+          }
+        }
+      }
+    }
+    access = access.with(policies);
+  }
+
+  private void protect(AccessChange.Protect protect) {
+    requireRelation(protect.view());
+    if (catalog.find(protect.view()).orElseThrow().kind() != Relation.Kind.MATERIALIZED_VIEW) {
+      throw new SqlException(
+          "42809", "\"%s\" is not a materialized view".formatted(protect.view()));
+    }
+    access = access.with(access.policies().protecting(protect.view(), protect.isProtected()));
   }
 
   private User newUser(String name) {
@@ -98,6 +161,7 @@ public final class AccessChanges {
   private void empower(String name, AccessChange.Empower empower) {
     Set<Power> removed = empower.revokes() ? empower.powers() : Set.of();
     access = access.with(changeable(name).changed(Optional.empty(), empower.powers(), removed));
+    empower.roles().forEach(role -> join(name, role, !empower.revokes()));
   }
 
   private void grant(AccessChange.Grant grant) {
@@ -171,6 +235,7 @@ public final class AccessChanges {
     access =
         access
             .with(access.schemas().dropping(name))
+            .with(access.policies().withoutDefaults(grant -> grant.schema().equals(name)))
             .with(access.comments().with(new Comments.Subject(name, Comments.Subject.SCHEMA), ""));
   }
 

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * A grant is of no use while the <em>way</em> to its relation is shut: while the user may not use
@@ -87,8 +86,10 @@ public final class OpenedRelations {
   private static List<User> holders(Access.Rights rights, Access access) {
     return rights.grants().containsKey(Access.PUBLIC)
         ? access.users()
-        : Stream.concat(Stream.of(rights.owner()), rights.grants().keySet().stream())
-            .flatMap(id -> access.user(id).stream())
+        : access.users().stream()
+            .filter(user ->
+                user.isOrBelongsTo(rights.owner())
+                    || user.ids().stream().anyMatch(rights.grants()::containsKey))
             .toList();
   }
 

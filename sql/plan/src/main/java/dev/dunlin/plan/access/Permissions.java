@@ -150,9 +150,11 @@ public final class Permissions {
 
   private LongStream grantDates(Privilege privilege, Relation relation) {
     Access.Rights rights = catalog.access().rights(nameOf(relation));
-    return LongStream.of(user.id(), Access.PUBLIC)
+    return user.grantees().stream()
         .filter(id -> rights.lets(id, privilege))
-        .map(id -> Math.max(rights.dateOf(id, privilege), rights.openings().of(user.id())));
+        .mapToLong(id ->
+            Math.max(rights.dateOf(id, privilege), user.roles().since().getOrDefault(id, 0L)))
+        .map(date -> Math.max(date, rights.openings().of(user.id())));
   }
 
   public OptionalLong firstReadableVersion(Relation relation) {
@@ -195,6 +197,49 @@ public final class Permissions {
             .withDetail(
                 "It reaches a sink, or a user who may not read its inputs. Ask an administrator.");
       }
+    }
+  }
+
+  /**
+   * For a new table, view or index. Its default privileges must give no rows away either, and its
+   * owner's roles must have room for it.
+   */
+  public void checkMayAdd(Relation relation) {
+    Access access = catalog.access();
+    for (Policies.DefaultGrant grant :
+        access.policies().defaultsFor(user, access.schemas().schemaOf(relation.name()))) {
+      if (getsDefaultGrants(relation)
+          && grant.privilege() == Privilege.SELECT
+          && !readsInputs(grant.grantee(), relation)) {
+        throw denied("to create " + relation.name())
+            .withDetail(
+                "A default privilege would give it to a user who may not read its inputs. Create it in another schema, or ask an administrator.");
+      }
+    }
+    if (relation instanceof Relation.View) {
+      access.policies().limitsOn(user, Limit.MAX_VIEWS).forEach(this::checkHasRoomForView);
+    }
+  }
+
+  public static boolean getsDefaultGrants(Relation relation) {
+    return relation.kind() != Relation.Kind.INDEX && relation.kind() != Relation.Kind.FUNCTION;
+  }
+
+  /** A name that has an owner and no relation is that of a view that is being built. */
+  private void checkHasRoomForView(long role, long viewsMax) {
+    Access access = catalog.access();
+    long count =
+        access.relationNames().stream()
+            .filter(name ->
+                access.user(access.rights(name).owner()).orElseThrow().isOrBelongsTo(role))
+            .filter(name -> catalog.find(name).map(Relation.View.class::isInstance).orElse(true))
+            .count();
+    if (count >= viewsMax) {
+      throw new SqlException(
+              "53400",
+              "role \"%s\" may have at most %d materialized views and indexes"
+                  .formatted(access.user(role).orElseThrow().name(), viewsMax))
+          .withDetail("Drop one, or ask an administrator to raise its max_views.");
     }
   }
 
@@ -252,7 +297,7 @@ public final class Permissions {
             .filter(found -> found.kind() == Relation.Kind.INDEX)
             .map(Index::indexedName)
             .orElse(relation);
-    return user.has(Power.SUPERUSER) || catalog.access().rights(owned).owner() == user.id();
+    return user.has(Power.SUPERUSER) || user.isOrBelongsTo(catalog.access().rights(owned).owner());
   }
 
   /**
@@ -338,9 +383,9 @@ public final class Permissions {
     return holder.has(Power.SUPERUSER)
         || (privilege == Privilege.SELECT && relation.kind() == Relation.Kind.FUNCTION)
         || (privilege == Privilege.SELECT ? holder.has(Power.READ_ALL) : writesAll)
-        || rights.owner() == holder.id()
-        || rights.of(holder.id()).contains(privilege)
-        || rights.of(Access.PUBLIC).contains(privilege);
+        || rights.lets(holder.id(), privilege)
+        || rights.lets(Access.PUBLIC, privilege)
+        || holder.roles().since().keySet().stream().anyMatch(role -> rights.lets(role, privilege));
   }
 
   public void checkMayUseSchemaOf(String relation) {

@@ -23,9 +23,8 @@ public record Schema(int id, String name, long owner, List<Long> users, List<Lon
 
   private boolean lets(User user, List<Long> granted) {
     return user.has(Power.SUPERUSER)
-        || user.id() == owner
-        || granted.contains(user.id())
-        || granted.contains(Access.PUBLIC);
+        || user.isOrBelongsTo(owner)
+        || user.grantees().stream().anyMatch(granted::contains);
   }
 
   Schema after(AccessChange.GrantOnSchemas grant, long user) {

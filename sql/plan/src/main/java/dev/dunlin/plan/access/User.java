@@ -1,5 +1,7 @@
 package dev.dunlin.plan.access;
 
+import dev.dunlin.core.Lists;
+import java.util.List;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
@@ -9,12 +11,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * A user.
+ * A user, or a role that users belong to.
  *
  * @param id never used again, so a new user of an old name inherits nothing
  * @param verifier of its password, as PostgreSQL stores one, or empty if it has none
  */
-public record User(long id, String name, String verifier, Set<Power> powers, Dates dates) {
+public record User(long id, String name, String verifier, Set<Power> powers, Dates dates, Roles roles) {
   /**
    * The positions at which it was last given these powers, or 0 if it has had them from its start
    * or from before format 6. They show a revoke that a new grant has followed.
@@ -30,7 +32,7 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
   }
 
   public User(long id, String name, String verifier, Set<Power> powers) {
-    this(id, name, verifier, powers, Dates.NONE);
+    this(id, name, verifier, powers, Dates.NONE, Roles.NONE);
   }
 
   /**
@@ -44,16 +46,38 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
   public static final User ANYONE = new User(Access.PUBLIC, "", "", Set.of());
 
   public boolean has(Power power) {
-    return powers.contains(power) || (power != Power.LOGIN && powers.contains(Power.SUPERUSER));
+    return powers.contains(power)
+        || roles.powers().contains(power)
+        || (power != Power.LOGIN && powers.contains(Power.SUPERUSER));
+  }
+
+  public boolean isOrBelongsTo(long role) {
+    return role == id || roles.since().containsKey(role);
+  }
+
+  /** Its own id, and those of all its roles. */
+  public List<Long> ids() {
+    return roles.since().isEmpty()
+        ? List.of(id)
+        : Lists.concat(List.of(id), List.copyOf(roles.since().keySet()));
+  }
+
+  /** The ids whose grants count for it. */
+  List<Long> grantees() {
+    return Lists.concat(ids(), List.of(Access.PUBLIC));
+  }
+
+  User with(Roles others) {
+    return new User(id, name, verifier, powers, dates, others);
   }
 
   User changed(Optional<String> newVerifier, Set<Power> added, Set<Power> removed) {
     return new User(
-        id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed), dates);
+        id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed), dates, roles);
   }
 
   User with(Dates other) {
-    return new User(id, name, verifier, powers, other);
+    return new User(id, name, verifier, powers, other, roles);
   }
 
   /** With this position for the powers that it did not have before. */
