@@ -1,6 +1,7 @@
 """A scratch cluster under a steady load of payments, with one fraud rule whose lateness is timed."""
 
 import argparse
+import base64
 import contextlib
 import http.client
 import json
@@ -36,8 +37,9 @@ class Refused(Exception):
     """An answer other than 200."""
 
 
-def post(link: http.client.HTTPConnection, path: str, kind: str, body: str) -> Any:
-    link.request("POST", path, body.encode(), {"Content-Type": kind})
+def post(link: http.client.HTTPConnection, path: str, kind: str, body: str, user: str = "admin") -> Any:
+    login = "Basic " + base64.b64encode(f"{user}:".encode()).decode()
+    link.request("POST", path, body.encode(), {"Content-Type": kind, "Authorization": login})
     answer = link.getresponse()
     if answer.status != 200:
         raise Refused(answer.read().decode())
@@ -68,9 +70,9 @@ class Nodes:
     def connect(self, node: int) -> http.client.HTTPConnection:
         return http.client.HTTPConnection("127.0.0.1", self.port(node), timeout=120)
 
-    def sql(self, text: str) -> list[list[Any]]:
+    def sql(self, text: str, user: str = "admin") -> list[list[Any]]:
         with contextlib.closing(self.connect(0)) as link:
-            return list(post(link, "/v1/sql", "application/sql", text)["results"][-1].get("rows", []))
+            return list(post(link, "/v1/sql", "application/sql", text, user)["results"][-1].get("rows", []))
 
     def cpu_seconds(self) -> float:
         fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in self.pids)

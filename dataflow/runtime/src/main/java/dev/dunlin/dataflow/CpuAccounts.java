@@ -1,5 +1,8 @@
 package dev.dunlin.dataflow;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.cursors.IntObjectCursor;
 import com.carrotsearch.hppc.cursors.ObjectCursor;
@@ -24,6 +27,7 @@ final class CpuAccounts {
   /** What an operator, or a view's last filter and projection, has been charged. */
   static final class Account {
     private long unsettledNanos;
+    private long lastNanos;
     private long nanos;
     private double nanosPerSecond;
 
@@ -39,6 +43,7 @@ final class CpuAccounts {
       double rate = 1e9 * (double) unsettledNanos / (double) elapsedNanos;
       nanosPerSecond -= (rate - nanosPerSecond) * Math.expm1((double) -elapsedNanos / RECENT_NANOS);
       nanos += unsettledNanos;
+      lastNanos = unsettledNanos;
       unsettledNanos = 0;
     }
   }
@@ -49,7 +54,11 @@ final class CpuAccounts {
   private final IntObjectHashMap<Account> tails = new IntObjectHashMap<>();
 
   private long settledAtNanos;
-  private boolean hasBegun;
+
+  /** The elapsed time inside operators since then. */
+  long occupiedNanos;
+
+  private @Nullable Watchers lastWatchers;
 
   CpuAccounts(ShardOperators operators) {
     this.operators = operators;
@@ -57,14 +66,33 @@ final class CpuAccounts {
 
   /** Call it between slices of work. */
   void settleIfDue(long nowNanos, Watchers watchers) {
-    long elapsedNanos = hasBegun ? nowNanos - settledAtNanos : 0;
-    if (!hasBegun || elapsedNanos >= SETTLING_NANOS) {
+    if (lastWatchers == null) {
       settledAtNanos = nowNanos;
-      hasBegun = true;
+    } else if (nowNanos - settledAtNanos >= SETTLING_NANOS) {
+      settle(nowNanos, watchers);
     }
-    if (elapsedNanos < SETTLING_NANOS) {
-      return;
+    lastWatchers = watchers;
+  }
+
+  /** Gives what has been charged since the last settling. Call it between slices of work. */
+  CpuPeriod settleNow(long nowNanos) {
+    long elapsedNanos = nowNanos - settledAtNanos;
+    long occupied = occupiedNanos;
+    Map<Integer, Long> nanos = new HashMap<>();
+    if (lastWatchers != null && elapsedNanos > 0) {
+      settle(nowNanos, lastWatchers);
+      operators.all().forEach(operator -> nanos.put(operator.number, operator.account.lastNanos));
+      for (IntObjectCursor<Account> tail : tails) {
+        nanos.put(OperatorUse.tailOf(tail.key), tail.value.lastNanos);
+      }
     }
+    return new CpuPeriod(elapsedNanos, occupied, nanos);
+  }
+
+  private void settle(long nowNanos, Watchers watchers) {
+    long elapsedNanos = nowNanos - settledAtNanos;
+    settledAtNanos = nowNanos;
+    occupiedNanos = 0;
     List<Running> all = operators.all();
     all.forEach(operator -> charge(operator, watchers));
     all.forEach(operator -> operator.account.settle(elapsedNanos));

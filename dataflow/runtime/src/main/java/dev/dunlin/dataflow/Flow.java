@@ -245,6 +245,14 @@ final class Flow implements ShardFlow {
   /** Stages take turns, so that a storm in one leaves the others their share of the thread. */
   @Override
   public boolean advance() {
+    MeterHost host = MeterHost.current();
+    long startNanos = host.elapsedNanos();
+    boolean hasMore = takeTurn();
+    operators.cpu.occupiedNanos += host.elapsedNanos() - startNanos;
+    return hasMore;
+  }
+
+  private boolean takeTurn() {
     // Waiting input must not pile up behind a shard that is never idle.
     long budgetRows =
         TURN_ROWS
@@ -384,6 +392,11 @@ final class Flow implements ShardFlow {
         busyJoins,
         lastStep,
         measure);
+  }
+
+  @Override
+  public CpuPeriod takeCpuPeriod() {
+    return operators.cpu.settleNow(MeterHost.current().elapsedNanos());
   }
 
   @Override

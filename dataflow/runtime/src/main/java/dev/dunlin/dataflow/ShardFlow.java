@@ -219,6 +219,9 @@ public interface ShardFlow {
 
   List<OperatorUse> uses();
 
+  /** The CPU time since the last call, or of at most the last few seconds. */
+  CpuPeriod takeCpuPeriod();
+
   /** The halts that no suspension has followed yet. Any thread may ask. */
   List<Overrun> overruns();
 

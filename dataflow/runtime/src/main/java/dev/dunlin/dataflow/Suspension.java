@@ -39,6 +39,8 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   public static final String NO_DISK = "a disk had no room for what a large write changed in it";
   public static final String TIME_AHEAD =
       "the time that it has for now() is ahead of most nodes' clocks";
+  public static final String OVER_SHARE =
+      "the cluster was overloaded, and it took more than its owner's share of the CPU";
   public static final String REPLACED = "a later query version has taken over";
 
   /** What format 5 has for {@link #FLOOD}. */
@@ -52,7 +54,7 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   private static final List<String> PASSING =
       List.of(FLOOD, ABANDONED, RECOVERY, UPGRADE, RESTORE, REVOKE, RETENTION);
   private static final List<String> DEFERRED =
-      List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME, TIME_AHEAD);
+      List.of(REBUILD_FAILED, NO_DISK, LARGE_CORRECTION, FUTURE_TIME, TIME_AHEAD, OVER_SHARE);
 
   private static final String REBUILD =
       "It is built again by itself. Once dunlin.queries shows it as live, read it or subscribe anew.";
@@ -107,6 +109,10 @@ public record Suspension(String reason, long lastVersion, long since, boolean ke
   /** Whether its rebuild waits until the time of views and the clocks agree again. */
   public boolean isForTime() {
     return reason.equals(TIME_AHEAD) || reason.equals(FUTURE_TIME);
+  }
+
+  public boolean isForShare() {
+    return reason.equals(OVER_SHARE);
   }
 
   public boolean isForCorrection() {

@@ -1,5 +1,11 @@
 package dev.dunlin.engine.control;
 
+import java.util.function.Function;
+import java.util.Optional;
+import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.machine.catalog.ViewChange;
+import dev.dunlin.dataflow.CpuPeriod;
+import dev.dunlin.engine.machine.catalog.Shares;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
@@ -48,6 +54,7 @@ public final class BackfillCoordinator {
   private final BackfillPacer backfillPacer;
   private final HotRoots hotRoots;
   private final OldViews oldViews;
+  private final Overloads overloads;
   private final Rebuilds rebuilds;
   private final PastRows pastRows;
   private final ReplaceChecks replaceChecks;
@@ -88,6 +95,7 @@ public final class BackfillCoordinator {
     memory = environment.memory();
     backfillPacer = new BackfillPacer(settings, environment.eventLoop());
     oldViews = new OldViews(environment, log);
+    overloads = new Overloads(environment.eventLoop()::nowMillis, this::accounts, this::weigh, log);
     rebuilds =
         new Rebuilds(
             environment.eventLoop(),
@@ -123,6 +131,7 @@ public final class BackfillCoordinator {
 
   private void advance() {
     answerOverruns();
+    overloads.advance(localShards.catalogHistory().current() - 1, localShards.finished());
     Plan plan = localShards.catalogHistory().epochCatalog().plan();
     if (movesScans) {
       backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
@@ -149,6 +158,31 @@ public final class BackfillCoordinator {
         survey(movesScans || isStarving() ? 1 : 0);
       }
     }
+  }
+
+  private Optional<Function<CpuPeriod, List<RelationId>>> accounts(boolean withBuilds) {
+    EpochCatalog rules = localShards.catalogHistory().epochCatalog();
+    Shares shares = new Shares(
+        rules.catalog(),
+        rules.plan(),
+        rules.building().stream().filter(change -> withBuilds || wasOverShare(change, rules.plan())).flatMap(change -> change.views().stream()).toList());
+    return shares.isEmpty() ? Optional.empty() : Optional.of(shares::over);
+  }
+
+  private static boolean wasOverShare(ViewChange change, Plan plan) {
+    return change.replaced().stream()
+        .flatMap(view -> plan.suspension(view.id()).stream())
+        .anyMatch(Suspension::isForShare);
+  }
+
+  private int weigh(Consumer<CpuPeriod> answer) {
+    List<ShardWorker> workers = localShards.ownedWorkers();
+    workers.forEach(worker -> worker.admin().weigh(period -> {
+      if (!abandoned) {
+        answer.accept(period);
+      }
+    }));
+    return workers.size();
   }
 
   private void advanceReplaces() {

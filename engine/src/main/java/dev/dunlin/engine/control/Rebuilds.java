@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * that has happened three times                   a statement fails, and a rebuild is deferred
  * the builds have spent a disk                    they are deferred
  * a view's rebuild is deferred                    it is tried alone, after ever longer pauses
+ * it was over its share                           it waits, and is then tried like those
  * its time is in the future                       it waits, and is then built with all such views
  * </pre>
  */
@@ -57,6 +58,7 @@ final class Rebuilds {
   private final Loop clock;
   private final BackfillPacer backfillPacer;
   private final Consumer<BuildOrder> log;
+  private final ShareWaits shareWaits = new ShareWaits();
 
   /** By the origins of the views that have been tried, and are not back yet. */
   private final Map<RelationId, Due> due = new HashMap<>();
@@ -226,6 +228,7 @@ final class Rebuilds {
     List<Relation.View> ready =
         suspended.stream()
             .filter(view -> !(mayBeInFuture && why.apply(view).isForTime()))
+            .filter(view -> hasWaitedForShare(view, why.apply(view), nowMillis))
             .filter(view -> due.getOrDefault(view.origin(), new Due(0, 0)).atMillis() <= nowMillis)
             .toList();
     List<Relation.View> chosen =
@@ -252,5 +255,10 @@ final class Rebuilds {
     List<RelationId> ids = chosen.stream().map(Relation::id).toList();
     fullOrder = ids.size() < TOGETHER_MAX ? Set.of() : new HashSet<>(ids);
     log.accept(new BuildOrder.Rebuild(ids));
+  }
+
+  private boolean hasWaitedForShare(Relation.View view, Suspension why, long nowMillis) {
+    return !why.isForShare()
+        || shareWaits.isOver(view.origin(), why.since(), nowMillis);
   }
 }

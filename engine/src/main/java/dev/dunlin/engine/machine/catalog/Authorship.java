@@ -41,7 +41,15 @@ public final class Authorship {
     }
     Permissions permissions = new Permissions(user, catalog);
     checkRights(definition, permissions, catalog);
-    added(definition, catalog).ifPresent(permissions::checkMayAdd);
+    added(definition, catalog).ifPresent(permissions::checkDefaultsGiveNothingAway);
+  }
+
+  /** The same, with the limits that only a catalog with no stale names can judge. */
+  static void checkWithLimits(Definition definition, long author, CatalogVersion catalog) {
+    check(definition, author, catalog);
+    if (added(definition, catalog).orElse(null) instanceof Relation.View) {
+      new Permissions(catalog.access().user(author).orElseThrow(), catalog).checkHasRoomForView();
+    }
   }
 
   private static Optional<Relation> added(Definition definition, CatalogVersion before) {

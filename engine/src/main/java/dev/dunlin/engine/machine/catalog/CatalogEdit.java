@@ -119,7 +119,7 @@ final class CatalogEdit {
   /** Returns whether it has changed anything. */
   boolean apply(Definition definition, long author) {
     catalog = withoutStaleNames(catalog, builds);
-    Authorship.check(definition, author, catalog);
+    Authorship.checkWithLimits(definition, author, catalog);
     CatalogVersion before = catalog;
     boolean isChanged = change(definition, author);
     HistoryTables.checkAllIntact(catalog);

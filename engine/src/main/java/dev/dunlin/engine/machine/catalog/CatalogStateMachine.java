@@ -313,6 +313,9 @@ public final class CatalogStateMachine {
   private void take(Command.ControlRecord controlRecord, long version) {
     switch (controlRecord) {
       case Command.Define define -> define(define, version);
+      // It may have been protected since it was weighed.
+      case Command.Build(BuildOrder.SuspendView one)
+          when one.cause() == BuildOrder.Cause.OVER_SHARE && Shares.protectedViews(catalog).contains(one.view()) -> {}
       case Command.Build(BuildOrder order) -> {
         // A definition that comes after its cancel is taken for a repeat.
         if (order instanceof BuildOrder.Cancel(long ticket)) {
@@ -535,7 +538,7 @@ public final class CatalogStateMachine {
   }
 
   private void build(long ticket, Definition definition, long author, long version) {
-    Authorship.check(definition, author, catalog);
+    Authorship.checkWithLimits(definition, author, catalog);
     if (definition instanceof Definition.Create create && !CatalogEdit.isWanted(create, catalog)) {
       listener.defined(ticket, version, false);
       return;

@@ -160,7 +160,8 @@ public sealed interface BuildOrder {
     FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false),
     /** Only logs of format 8 have it. */
     FUTURE_TIME(Suspension.FUTURE_TIME, false),
-    TIME_AHEAD(Suspension.TIME_AHEAD, false);
+    TIME_AHEAD(Suspension.TIME_AHEAD, false),
+    OVER_SHARE(Suspension.OVER_SHARE, false);
 
     public final String reason;
     public final boolean keepsRows;

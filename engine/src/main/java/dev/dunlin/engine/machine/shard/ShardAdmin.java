@@ -1,5 +1,7 @@
 package dev.dunlin.engine.machine.shard;
 
+import java.util.function.Consumer;
+import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.Overrun;
@@ -53,6 +55,14 @@ public final class ShardAdmin {
       Survey survey = flow.survey(measure);
       TableSizes sizes = new TableSizes(tables.sizes(), tables.bytesMax());
       turns.tellEventLoop(() -> onEventLoop.accept(survey, sizes));
+    });
+  }
+
+  /** Tells the event loop {@link ShardFlow#takeCpuPeriod}. */
+  public void weigh(Consumer<CpuPeriod> onEventLoop) {
+    turns.submitNext(() -> {
+      CpuPeriod period = flow.takeCpuPeriod();
+      turns.tellEventLoop(() -> onEventLoop.accept(period));
     });
   }
 

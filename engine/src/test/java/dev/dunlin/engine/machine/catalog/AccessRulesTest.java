@@ -1,5 +1,6 @@
 package dev.dunlin.engine.machine.catalog;
 
+import dev.dunlin.plan.access.Limit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
@@ -59,6 +60,24 @@ class AccessRulesTest implements CatalogStateMachine.Listener {
         .isEqualTo(new Access.Rights(ANN, new TreeMap<>(Map.of(BOB, Set.of(Privilege.SELECT)))));
     createUser("gone");
     assertThat(access().user("gone").orElseThrow().id()).isEqualTo(4);
+  }
+
+  @Test
+  void rolesLimitsAndDefaultPrivilegesOutliveACatalogSnapshot() {
+    catalogStateMachine.apply(List.of(new Command.Upgrade(Level.V9)), ++version);
+    createUser("ann");
+    change(new AccessChange.SetUser(true, "bob", Optional.empty(), Set.of(), Set.of(), Map.of(Limit.MAX_VIEWS, 3L, Limit.CPU_SHARE, 20L), List.of("ann")));
+    change(new AccessChange.GrantByDefault(false, Set.of(Privilege.SELECT), List.of("ann"), List.of(), List.of("bob")));
+    Access before = access();
+
+    Bytes catalogSnapshot = catalogStateMachine.catalogSnapshot();
+    catalogStateMachine = new CatalogStateMachine(this);
+    catalogStateMachine.resume(catalogSnapshot, ++version);
+
+    assertThat(access().users()).isEqualTo(before.users());
+    assertThat(access().user(BOB).orElseThrow().has(Power.CREATE_VIEWS)).isTrue();
+    assertThat(access().policies()).isEqualTo(before.policies());
+    assertThat(access().policies().limit(BOB, Limit.CPU_SHARE)).hasValue(20);
   }
 
   @Test

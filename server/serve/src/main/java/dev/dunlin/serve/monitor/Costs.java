@@ -1,5 +1,6 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.engine.machine.catalog.Shares;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Lists;
@@ -58,16 +59,6 @@ public final class Costs {
   /** Empty while the cluster does not answer. */
   public Map<String, Cost> byView() {
     return workings.get(AGE_MAX).map(this::update).orElse(Map.of());
-  }
-
-  /** The name of the user to whom a view is charged. An index is charged to its table's owner. */
-  public static String ownerOf(Relation view, Catalog catalog) {
-    Relation owned =
-        view instanceof Relation.View index && index.kind() == Relation.Kind.INDEX
-            ? catalog.find(Rels.relations(index.query()).getFirst()).orElse(view)
-            : view;
-    Access access = catalog.access();
-    return access.user(access.rights(owned.name()).owner()).orElse(User.ADMIN).name();
   }
 
   @SuppressWarnings("ReferenceEquality") // One sample may be given again.

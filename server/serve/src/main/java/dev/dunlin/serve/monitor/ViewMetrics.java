@@ -1,5 +1,6 @@
 package dev.dunlin.serve.monitor;
 
+import dev.dunlin.engine.machine.catalog.Shares;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
@@ -64,7 +65,7 @@ final class ViewMetrics {
         if (relation instanceof Relation.View) {
           Gauge.builder("dunlin.view.owner", () -> 1)
               .description("Names the owner of a view")
-              .tags("view", relation.name(), "owner", Costs.ownerOf(relation, catalog))
+              .tags("view", relation.name(), "owner", Shares.ownerOf(relation, catalog).name())
               .register(registry);
         }
       }

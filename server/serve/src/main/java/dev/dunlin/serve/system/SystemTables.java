@@ -1,5 +1,6 @@
 package dev.dunlin.serve.system;
 
+import dev.dunlin.engine.machine.catalog.Shares;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -150,12 +151,13 @@ public record SystemTables(
         new Listing(
             "name, query_version:INTEGER, state, percent_built:INTEGER, reason, last_version:BIGINT,"
                 + " key, reads, sql, timezone, cpu_millis:BIGINT, memory_bytes:BIGINT, lag_versions:BIGINT, error_rows:BIGINT,"
-                + " seconds_left:BIGINT, owner, recent_cores:DOUBLE, disk_bytes:BIGINT");
+                + " seconds_left:BIGINT, owner, recent_cores:DOUBLE, disk_bytes:BIGINT, protected:BOOLEAN");
     Map<RelationId, Relation> relations = new LinkedHashMap<>();
     Map<RelationId, ViewState> states = new HashMap<>();
     catalog.get().relations().forEach(relation -> relations.put(relation.id(), relation));
     Permissions permissions = principal.permissions();
     Map<String, Costs.Cost> costsByView = status.ready() ? costs.get() : Map.of();
+    Set<RelationId> protectedViews = Shares.protectedViews(catalog.get());
     Map<RelationId, Long> errorsByView = status.ready() ? errorCounts.get() : Map.of();
     for (ViewState state :
         viewStates.get().stream().filter(one -> permissions.sees(one.view())).toList()) {
@@ -198,9 +200,10 @@ public record SystemTables(
             state instanceof ViewState.Building building
                 ? building.timeLeft().map(Duration::toSeconds).orElse(null)
                 : null,
-            Costs.ownerOf(view, catalog.get()),
+            Shares.ownerOf(view, catalog.get()).name(),
             cost.map(Costs.Cost::recentCores).map(Double::doubleToLongBits).orElse(null),
-            cost.map(Costs.Cost::diskBytes).orElse(null));
+            cost.map(Costs.Cost::diskBytes).orElse(null),
+protectedViews.contains(view.id()));
       }
     }
     return rows;

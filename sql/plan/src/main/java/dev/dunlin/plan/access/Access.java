@@ -171,6 +171,11 @@ public final class Access {
     return users().stream().filter(user -> user.name().equals(name)).findFirst();
   }
 
+  /** Whether there is any but {@link User#ADMIN}. */
+  public boolean hasUsers() {
+    return !users.isEmpty();
+  }
+
   public Schemas schemas() {
     return schemas;
   }

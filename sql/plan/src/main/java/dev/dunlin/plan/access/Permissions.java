@@ -200,11 +200,8 @@ public final class Permissions {
     }
   }
 
-  /**
-   * For a new table, view or index. Its default privileges must give no rows away either, and its
-   * owner's roles must have room for it.
-   */
-  public void checkMayAdd(Relation relation) {
+  /** The default privileges on a new view must give no rows away either. */
+  public void checkDefaultsGiveNothingAway(Relation relation) {
     Access access = catalog.access();
     for (Policies.DefaultGrant grant :
         access.policies().defaultsFor(user, access.schemas().schemaOf(relation.name()))) {
@@ -216,8 +213,12 @@ public final class Permissions {
                 "A default privilege would give it to a user who may not read its inputs. Create it in another schema, or ask an administrator.");
       }
     }
-    if (relation instanceof Relation.View) {
-      access.policies().limitsOn(user, Limit.MAX_VIEWS).forEach(this::checkHasRoomForView);
+  }
+
+  /** For a new materialized view or index. The catalog must have no names of dropped ones. */
+  public void checkHasRoomForView() {
+    if (!user.has(Power.SUPERUSER)) {
+      catalog.access().policies().limitsOn(user, Limit.MAX_VIEWS).forEach(this::checkHasRoomForView);
     }
   }
 

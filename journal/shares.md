@@ -1,0 +1,48 @@
+# A view that is over its share stops before payments do
+
+## The problem
+
+An analyst's view with twelve regular expressions was inside every limit on views. At 160,000 payments a second it got writes refused again and again, and a rule's p99 was over 30 s.
+The limits on views are absolute, so they cannot tell a view that fits at night from the same view at the peak. And 400 analysts could be granted and bounded only one by one.
+
+## Roles
+
+A role is a user, as in PostgreSQL. Each user's record holds all the roles that she reaches, each with the position from which she has reached it, so a check walks no graph.
+That position dates her inherited grants. Without it, a new member could resume from a version that she could not read then, and one who left and joined again would keep her subscription.
+
+Default privileges could have let an analyst pass on rows that only she reads. So her `CREATE` is refused if a default would reach somebody who may not read its inputs. Skipping that grant in silence was the other choice.
+
+## What is suspended
+
+| option | why not, or why |
+|---|---|
+| Run a role's views at a lower priority. Argued, not built | A version is whole only when every view has it, so a slow view would still hold the rules up, and its input would pile up |
+| A cap in cores. Argued, not built | It would suspend views while the cluster has room, and would need a new value for each size of cluster |
+| Equal shares for all owners. Argued, not built | The user who owns 3,000 rules would be over her half as soon as one analyst has one view |
+| No default. Argued, not built | The first analyst could stop payments |
+| **A percentage of all views' CPU, only under overload, with a narrow default. Chosen** | It needs no figure about the machine. The default takes only views that are large by themselves, and only for another owner's sake |
+
+Administrators' views have no share by default. A bulk load is an overload, and would otherwise suspend the costliest view of every small cluster that has no users.
+
+`Shares` is the tree of accounts, and follows from the catalog and the plan. `Overloads` times one epoch after another on each owner. Once one is late, it asks its shards for their last CPU times, and logs `SuspendView`.
+The log decides, so spares and replays agree. An order for a view that has been protected meanwhile does nothing.
+
+## When a shard is overloaded
+
+Lateness alone is not enough, since a paused node makes everybody late. Our first rule also wanted half a core in the shard's operators. **That never fired** in a test whose shards shared their cores, as they do on any node with several shards for a core.
+The rule now is 60% of the shard's elapsed time in operators, and at least 15% of a core. A shard that waits for another fails the first, and one that is itself paused fails the second.
+
+A build's step can make an epoch late, so builds are judged only after 2 s. We first gave a returning view that grace too. Its rebuild under the same load then made the rule's p99 2,254 ms, so it is now judged at once.
+
+## Measured
+
+MEASURED
+
+## What is left
+
+- The waits before a return are kept by the coordinator, so a new roster starts them over.
+- A return is a trial: the view is built under whatever load there is, and suspended again if that is still too much.
+- Memory and disk have no shares, and one-off queries are charged to nobody.
+- The heap's shares in `Memory`, and the pacers of builds, moves and expiry, are still apart from this tree. They bound other things than views' CPU, and none was replaced.
+- `pg_dump` has no users, and so no roles, limits, default privileges or protection. Backups have them all.
+- The simulator does not draw overloads of this kind. `SharesTest` has one on real nodes, with a replace, migrations, a retention and a failover.
