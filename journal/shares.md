@@ -36,7 +36,8 @@ A build's step can make an epoch late, so builds are judged only after 2 s. We f
 
 ## Measured
 
-MEASURED
+One run of `bench/neighbours/costly_view.py` had three nodes on four busy cores. The load rose at once from 2,000 to 80,000 payments a second.
+The view was suspended, no write was refused, and the rule's p99 in those 4 s was 827 ms. The view came back exact once the load had fallen.
 
 ## What is left
 

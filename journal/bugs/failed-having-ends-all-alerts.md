@@ -15,5 +15,9 @@ A filtered subscription also ended when a row was deleted whose failed cell its 
 **Tests.** `UsersTest.aRuleWhoseHavingFailsEndsNoSubscriptionToAllAlerts` and `aFilteredSubscriberOutlivesTheDeleteOfARowInError`, and `SinksBeyondKafkaTest.aRowInErrorIsLeftOutAndReportedUnlessItsDeleteWouldLoseMore`.
 
 **What is left.** A `WHERE` or `ON` that fails *below* a group or a join still ends such a user's subscription, and one such rule in a union does so for the errors of all. To go on with no leak, the failed input would have to become a row of its own, as one with a failed key does, and its group go on without it. That changes what views store.
-Such a user cannot resume across both an error and the replace that mends it, since nothing records whether an old query version could spread a doubt.
-A view cannot yet ask to leave its rows in error out. A `SELECT` of one healthy rule of the union still fails, since the rule's constant name is in error with the rest of its row.
+
+**Fixed later.** The binder now notes in each query version whether a doubt can spread, so such a user resumes across an error and the replace that mends it.
+From plan version 9, a row in doubt keeps its constants readable, so a `SELECT` of one healthy rule of the union works, for those who may read the tables.
+
+A view may ask to leave its rows in error out, as a filter on top of its plan (`SkippedErrorsTest`). The other design kept them in the view and hid them from readers. It would count them by a scan of the view, and not by running its query.
+But every path to a subscriber would have had to hide them, and a replace that turns the option on would have ended subscriptions. It was argued, not built.

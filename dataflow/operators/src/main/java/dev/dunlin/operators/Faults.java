@@ -3,6 +3,9 @@ package dev.dunlin.operators;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.Ops;
+import dev.dunlin.operators.rewrite.ErrorExprs;
 import dev.dunlin.operators.rewrite.FaultCarrier;
 import dev.dunlin.operators.rewrite.TimeShortcuts;
 import dev.dunlin.plan.FilterPushdown;
@@ -55,6 +58,10 @@ public final class Faults {
                     relations),
                 view.key(),
                 view.sortColumnCount());
+    if (maySkip(view, relations)) {
+      Expr failed = ErrorExprs.isError(ErrorExprs.any(Ops.identity(rewritten.types())));
+      return new Rel.Filter(rewritten, Ops.not(failed));
+    }
     return rewritten.equals(view.query()) ? view.query() : rewritten;
   }
 
@@ -69,6 +76,16 @@ public final class Faults {
 
   /** Whether any row of a view can hold an error. When unsure, this says yes. */
   public static boolean mayFail(Relation.View view, Function<RelationId, Relation> relations) {
+    return !view.skipsErrors() && queryMayFail(view, relations);
+  }
+
+  /** The same for the rows that a view leaves out because they are in error. */
+  public static boolean maySkip(Relation.View view, Function<RelationId, Relation> relations) {
+    return view.skipsErrors() && queryMayFail(view, relations);
+  }
+
+  private static boolean queryMayFail(
+      Relation.View view, Function<RelationId, Relation> relations) {
     return view.kind() != Relation.Kind.INDEX
         && new FaultCarrier(relations, _ -> new BitSet(), view.planVersion()).mayFail(view.query());
   }

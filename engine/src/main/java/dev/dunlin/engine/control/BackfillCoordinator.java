@@ -1,18 +1,16 @@
 package dev.dunlin.engine.control;
 
-import java.util.function.Function;
-import java.util.Optional;
-import dev.dunlin.dataflow.Suspension;
-import dev.dunlin.engine.machine.catalog.ViewChange;
-import dev.dunlin.dataflow.CpuPeriod;
-import dev.dunlin.engine.machine.catalog.Shares;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Survey;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.Shares;
+import dev.dunlin.engine.machine.catalog.ViewChange;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.shard.ReadAheadReport;
@@ -30,8 +28,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Surveys a node's shards under one roster, and logs what follows for builds, runaways and hot
@@ -162,10 +162,14 @@ public final class BackfillCoordinator {
 
   private Optional<Function<CpuPeriod, List<RelationId>>> accounts(boolean withBuilds) {
     EpochCatalog rules = localShards.catalogHistory().epochCatalog();
-    Shares shares = new Shares(
-        rules.catalog(),
-        rules.plan(),
-        rules.building().stream().filter(change -> withBuilds || wasOverShare(change, rules.plan())).flatMap(change -> change.views().stream()).toList());
+    Shares shares =
+        new Shares(
+            rules.catalog(),
+            rules.plan(),
+            rules.building().stream()
+                .filter(change -> withBuilds || wasOverShare(change, rules.plan()))
+                .flatMap(change -> change.views().stream())
+                .toList());
     return shares.isEmpty() ? Optional.empty() : Optional.of(shares::over);
   }
 
@@ -177,11 +181,14 @@ public final class BackfillCoordinator {
 
   private int weigh(Consumer<CpuPeriod> answer) {
     List<ShardWorker> workers = localShards.ownedWorkers();
-    workers.forEach(worker -> worker.admin().weigh(period -> {
-      if (!abandoned) {
-        answer.accept(period);
-      }
-    }));
+    workers.forEach(worker ->
+        worker
+            .admin()
+            .weigh(period -> {
+              if (!abandoned) {
+                answer.accept(period);
+              }
+            }));
     return workers.size();
   }
 

@@ -1,19 +1,21 @@
 package dev.dunlin.engine.control;
 
-import java.util.List;
-import java.util.Optional;
 import dev.dunlin.core.RelationId;
-import java.util.function.LongSupplier;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.concurrent.TimeUnit;
-import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.engine.machine.catalog.Shares;
+import dev.dunlin.engine.machine.protocol.BuildOrder;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
 /**
  * Logs the suspension of the views that are over their {@link Shares}, once this node's shards fall
  * behind for want of CPU. That is before writes are refused, since those first wait for a second.
- * Like every order, it rests on what one node saw, and counts the same everywhere once it is logged.
+ * Like every order, it rests on what one node saw, and counts the same everywhere once it is
+ * logged.
  */
 final class Overloads {
   /** In a lasting overload, admission holds results at between 600 and 1,200 ms. */

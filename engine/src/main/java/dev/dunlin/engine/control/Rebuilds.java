@@ -258,7 +258,6 @@ final class Rebuilds {
   }
 
   private boolean hasWaitedForShare(Relation.View view, Suspension why, long nowMillis) {
-    return !why.isForShare()
-        || shareWaits.isOver(view.origin(), why.since(), nowMillis);
+    return !why.isForShare() || shareWaits.isOver(view.origin(), why.since(), nowMillis);
   }
 }

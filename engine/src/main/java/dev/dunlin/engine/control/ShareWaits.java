@@ -3,6 +3,7 @@ package dev.dunlin.engine.control;
 import dev.dunlin.core.RelationId;
 import java.util.HashMap;
 import java.util.Map;
+
 /**
  * How long a view that was over its share waits for its rebuild. The wait doubles each time that it
  * is suspended again. A new coordinator starts from the shortest.

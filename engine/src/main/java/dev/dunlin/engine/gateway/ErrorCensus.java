@@ -5,15 +5,19 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.operators.ErrorCount;
 import dev.dunlin.operators.Faults;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.WindowFinder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +42,7 @@ final class ErrorCensus {
 
   // The event loop's own.
   private final Map<RelationId, Long> counts = new HashMap<>();
-  private final LinkedHashMap<RelationId, Relation.View> due = new LinkedHashMap<>();
+  private final LinkedHashMap<RelationId, Query> due = new LinkedHashMap<>();
   private final List<Asker> askers = new ArrayList<>();
   private boolean isScanning;
   private boolean needsFreshRead;
@@ -59,23 +63,35 @@ final class ErrorCensus {
             .toList();
     Set<RelationId> ids = live.stream().map(Relation::id).collect(Collectors.toSet());
     mayFail.keySet().retainAll(ids);
-    List<Relation.View> fallible =
-        live.stream()
-            .filter(view ->
-                mayFail.computeIfAbsent(
-                    view.id(), _ -> Faults.mayFail(view, epochCatalog.catalog()::require)))
-            .toList();
+    Function<RelationId, Relation> relations = epochCatalog.catalog()::require;
+    Map<RelationId, Query> fallible = new LinkedHashMap<>();
+    live.stream()
+        .filter(view ->
+            mayFail.computeIfAbsent(
+                view.id(), _ -> Faults.mayFail(view, relations) || Faults.maySkip(view, relations)))
+        .forEach(view -> fallible.put(view.id(), countOf(view, relations)));
     gatewayContext.eventLoop.execute(() -> begin(ids, fallible, result));
+  }
+
+  /** A view that leaves such rows out keeps no trace of them, so its query has to run once. */
+  private static Query countOf(Relation.View view, Function<RelationId, Relation> relations) {
+    return view.skipsErrors()
+        ? ErrorCount.query(
+            Faults.carry(
+                new WindowFinder(relations.andThen(Optional::of)).mark(view),
+                relations,
+                view.key()))
+        : ErrorCount.query(view);
   }
 
   private void begin(
       Set<RelationId> live,
-      List<Relation.View> fallible,
+      Map<RelationId, Query> fallible,
       CompletableFuture<Map<RelationId, Long>> result) {
     counts.keySet().retainAll(live);
     due.keySet().retainAll(live);
     // Those that were not reached last time stay in front.
-    fallible.forEach(view -> due.putIfAbsent(view.id(), view));
+    fallible.forEach(due::putIfAbsent);
     live.stream().filter(view -> !due.containsKey(view)).forEach(view -> counts.put(view, 0L));
     needsFreshRead = true;
     askers.add(new Asker(result, gatewayContext.nowMillis()));
@@ -86,7 +102,8 @@ final class ErrorCensus {
     long now = gatewayContext.nowMillis();
     boolean isResting = restedAtMillis - now > CREDIT_MILLIS;
     if (!isScanning && !isResting && !due.isEmpty() && gatewayContext.cluster() != null) {
-      scan(due.pollFirstEntry().getValue());
+      Map.Entry<RelationId, Query> first = due.pollFirstEntry();
+      scan(first.getKey(), first.getValue());
     }
     askers.removeIf(asker -> {
       boolean isAnswered = !isScanning || now - asker.sinceMillis() >= ANSWER_WAIT_MILLIS;
@@ -97,14 +114,14 @@ final class ErrorCensus {
     });
   }
 
-  private void scan(Relation.View view) {
+  private void scan(RelationId view, Query count) {
     long startMillis = gatewayContext.nowMillis();
     CompletableFuture<Database.Answer> answer = new CompletableFuture<>();
     var _ =
-        answer.whenComplete((rows, _) ->
-            gatewayContext.eventLoop.execute(() -> scanned(view.id(), rows, startMillis)));
+        answer.whenComplete(
+            (rows, _) -> gatewayContext.eventLoop.execute(() -> scanned(view, rows, startMillis)));
     isScanning = true;
-    reads.start(ErrorCount.query(view), 0, !needsFreshRead, false, answer);
+    reads.start(count, 0, !needsFreshRead, false, answer);
     needsFreshRead = false;
   }
 

@@ -1,17 +1,19 @@
 package dev.dunlin.engine.control;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.dunlin.core.RelationId;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
 import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class OverloadsTest {
   private static final RelationId LIVE = new RelationId(1);
   private static final RelationId BUILDING = new RelationId(2);
@@ -31,8 +33,15 @@ class OverloadsTest {
           logged::add);
 
   @ParameterizedTest
-  @CsvSource({"100, 90, 90, false", "700, 90, 90, true", "700, 90, 30, true", "700, 40, 40, false", "700, 100, 5, false"})
-  void onlyLatenessOnABusyShardSuspends(long lagMillis, long busyPercent, long corePercent, boolean suspends) {
+  @CsvSource({
+    "100, 90, 90, false",
+    "700, 90, 90, true",
+    "700, 90, 30, true",
+    "700, 40, 40, false",
+    "700, 100, 5, false"
+  })
+  void onlyLatenessOnABusyShardSuspends(
+      long lagMillis, long busyPercent, long corePercent, boolean suspends) {
     run(1_500, lagMillis, busyPercent, corePercent);
     assertThat(logged).isEqualTo(suspends ? List.of(suspension(LIVE)) : List.of());
   }
@@ -65,8 +74,10 @@ class OverloadsTest {
   private void run(long millis, long lagMillis, long busyPercent, long corePercent) {
     for (long end = nowMillis + millis; nowMillis < end && logged.isEmpty(); nowMillis += 10) {
       overloads.advance(nowMillis / 10, Math.max(0, nowMillis - lagMillis) / 10);
-      asked.forEach(
-          answer -> answer.accept(new CpuPeriod(200_000_000, 2_000_000 * busyPercent, Map.of(1, 2_000_000 * corePercent))));
+      asked.forEach(answer ->
+          answer.accept(
+              new CpuPeriod(
+                  200_000_000, 2_000_000 * busyPercent, Map.of(1, 2_000_000 * corePercent))));
       asked.clear();
     }
   }

@@ -1,15 +1,9 @@
 package dev.dunlin.sql;
 
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.Map;
-import dev.dunlin.plan.access.Limit;
-import dev.dunlin.sql.grammar.SqlParser.GrantByDefaultContext;
-import dev.dunlin.sql.grammar.SqlParser.SetLimitContext;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.access.Schemas;
@@ -19,9 +13,11 @@ import dev.dunlin.sql.grammar.SqlParser.CommentContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateSchemaContext;
 import dev.dunlin.sql.grammar.SqlParser.DropSchemaContext;
 import dev.dunlin.sql.grammar.SqlParser.DropUserContext;
+import dev.dunlin.sql.grammar.SqlParser.GrantByDefaultContext;
 import dev.dunlin.sql.grammar.SqlParser.GrantContext;
 import dev.dunlin.sql.grammar.SqlParser.PrivilegeContext;
 import dev.dunlin.sql.grammar.SqlParser.ReassignContext;
+import dev.dunlin.sql.grammar.SqlParser.SetLimitContext;
 import dev.dunlin.sql.grammar.SqlParser.SetUserContext;
 import dev.dunlin.sql.grammar.SqlParser.UserContext;
 import dev.dunlin.sql.grammar.SqlParser.UserOptionContext;
@@ -30,9 +26,13 @@ import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -50,7 +50,15 @@ record AccessBinder(Binding binding) {
   AccessChange bind(AccessContext node) {
     return switch (node) {
       case SetUserContext set -> setUser(set);
-      case SetLimitContext set -> new AccessChange.SetUser(false, user(set.user()), Optional.empty(), Set.of(), Set.of(), LimitBinder.bind(set), List.of());
+      case SetLimitContext set ->
+          new AccessChange.SetUser(
+              false,
+              user(set.user()),
+              Optional.empty(),
+              Set.of(),
+              Set.of(),
+              LimitBinder.bind(set),
+              List.of());
       case GrantByDefaultContext grant -> grantByDefault(grant);
       case DropUserContext drop ->
           new AccessChange.DropUsers(users(drop.users()), drop.EXISTS() != null);
@@ -91,7 +99,9 @@ record AccessBinder(Binding binding) {
         if (!Names.keyword(option.getStart()).equals("CONNECTION")) {
           throw unsupportedOption();
         }
-        limits.put(Limit.MAX_CONNECTIONS, LimitBinder.value(Limit.MAX_CONNECTIONS, option.wholeNumber().getText()));
+        limits.put(
+            Limit.MAX_CONNECTIONS,
+            LimitBinder.value(Limit.MAX_CONNECTIONS, option.wholeNumber().getText()));
         continue;
       }
       if (option.getChildCount() > 1) {

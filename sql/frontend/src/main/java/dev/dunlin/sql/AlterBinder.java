@@ -44,12 +44,15 @@ final class AlterBinder {
       return new Definition.Migrate(MigrationBinder.bind(node, kind, binding));
     }
     if (kind != Relation.Kind.TABLE) {
-      return LimitBinder.protection(node, binding).map(Definition.ChangeAccess::new).orElseThrow(() -> Errors.unsupported(
-          node.alteration(0),
-          "ALTER %s ... %s"
-              .formatted(
-                  kind.words().toUpperCase(Locale.ROOT),
-                  Names.keyword(node.alteration(0).getStart()))));
+      return LimitBinder.protection(node, binding)
+          .map(Definition.ChangeAccess::new)
+          .orElseThrow(() ->
+              Errors.unsupported(
+                  node.alteration(0),
+                  "ALTER %s ... %s"
+                      .formatted(
+                          kind.words().toUpperCase(Locale.ROOT),
+                          Names.keyword(node.alteration(0).getStart()))));
     }
     String table = binding.searchPath().ofExisting(node.name());
     List<Alteration> actions =

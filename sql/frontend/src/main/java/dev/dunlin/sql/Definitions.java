@@ -5,6 +5,7 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.SessionZone;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.FailedRowPolicy;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.TextGrowth;
@@ -117,10 +118,14 @@ final class Definitions {
         names,
         rows,
         new Relation.View.Text(
-            sql,
-            SessionZone.current(),
-            binding.plainViews().inputs(),
-            binding.plainViews().expanded()),
+                sql,
+                SessionZone.current(),
+                binding.plainViews().inputs(),
+                binding.plainViews().expanded())
+            .with(
+                ViewOptions.skipsErrors(node.tableOptions())
+                    ? FailedRowPolicy.SKIPPED
+                    : FailedRowPolicy.MAY_SPREAD),
         binding);
   }
 
@@ -143,12 +148,13 @@ final class Definitions {
             new EarlyFilters(binding.catalog())
                 .apply(limited, !text.plainViews().isEmpty(), binding.symbols()));
 
+    Relation.View.Text planned = text.withZoneRulesOf(query).with(binding.plainViews().unmasked());
     return new Relation.View(
             Relation.UNASSIGNED,
             name,
             Outputs.fields(columns, rows, binding.catalog()),
             UniqueKeys.of(rows, binding.catalog()),
-            text.withZoneRulesOf(query).with(binding.plainViews().unmasked()),
+            planned.with(ViewOptions.policyOf(name, query, text.failedRows(), binding.catalog())),
             query)
         .withPlanVersion(binding.catalog().level().planVersion())
         .sortedBy(table.order().keys());

@@ -1,25 +1,26 @@
 package dev.dunlin.sql;
 
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.SqlException;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import dev.dunlin.sql.syntax.Timeouts;
-import dev.dunlin.sql.query.Binding;
-import dev.dunlin.sql.syntax.Errors;
-import dev.dunlin.sql.syntax.Names;
-import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Limit;
-import dev.dunlin.sql.grammar.SqlParser.SetOptionsContext;
-import dev.dunlin.sql.grammar.SqlParser.OptionValueContext;
-import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
 import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
+import dev.dunlin.sql.grammar.SqlParser.OptionValueContext;
 import dev.dunlin.sql.grammar.SqlParser.SetLimitContext;
+import dev.dunlin.sql.grammar.SqlParser.SetOptionsContext;
+import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
+import dev.dunlin.sql.query.Binding;
+import dev.dunlin.sql.syntax.Errors;
+import dev.dunlin.sql.syntax.Literals;
+import dev.dunlin.sql.syntax.Names;
+import dev.dunlin.sql.syntax.Timeouts;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Binds the limits of a role, and the protection of a view from them. */
 final class LimitBinder {
   private static final String PROTECTED = "protected";
@@ -30,7 +31,8 @@ final class LimitBinder {
     String name = Names.of(node.label());
     List<Limit> meant =
         Stream.of(Limit.values())
-            .filter(limit -> limit.word().equals(name) || (node.RESET() != null && name.equals("all")))
+            .filter(
+                limit -> limit.word().equals(name) || (node.RESET() != null && name.equals("all")))
             .toList();
     if (meant.isEmpty()) {
       throw Errors.unsupported(node.label(), "the setting %s for a role".formatted(name))
@@ -79,6 +81,7 @@ final class LimitBinder {
     return Optional.of(
         new AccessChange.Protect(
             binding.searchPath().ofExisting(node.name()),
-            node.alteration(0) instanceof SetOptionsContext && List.of("true", "on").contains(text)));
+            node.alteration(0) instanceof SetOptionsContext
+                && List.of("true", "on").contains(text)));
   }
 }

@@ -9,14 +9,14 @@ import dev.dunlin.sql.grammar.SqlParser.TableOptionsContext;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
-import dev.dunlin.sql.syntax.Names;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the time zone in which a view computes. */
 final class ViewZones {
-  private static final String OPTION = "timezone";
+  static final String OPTION = "timezone";
 
   private ViewZones() {}
 
@@ -26,8 +26,9 @@ final class ViewZones {
    */
   static Optional<ZoneId> of(
       NameContext view, boolean replaces, @Nullable TableOptionsContext options, Binding binding) {
-    if (options != null) {
-      return Optional.of(named(options));
+    List<TableOptionContext> named = ViewOptions.named(OPTION, options);
+    if (!named.isEmpty()) {
+      return Optional.of(named(named.getLast(), named.size() == 1));
     }
     return switch (replaces
         ? binding.catalog().find(binding.searchPath().ofNew(view)).orElse(null)
@@ -36,17 +37,6 @@ final class ViewZones {
       case Relation.PlainView last when last.keepsZone() -> Optional.of(last.zone());
       case null, default -> Optional.empty();
     };
-  }
-
-  private static ZoneId named(TableOptionsContext options) {
-    for (TableOptionContext option : options.tableOption()) {
-      String name = Names.of(option.label());
-      if (!name.equals(OPTION)) {
-        throw Errors.unsupported(option, "the view option " + Errors.quote(name))
-            .withDetail("The only option is " + OPTION + ".");
-      }
-    }
-    return named(options.tableOption().getLast(), options.tableOption().size() == 1);
   }
 
   /** The zone that an option names. It is an error unless it {@code isTheOnlyOne} to do so. */

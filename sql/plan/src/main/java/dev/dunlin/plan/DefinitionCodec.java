@@ -49,6 +49,7 @@ public final class DefinitionCodec {
   private static final int HAS_ORDER = 8;
   private static final int HAS_UNMASKED = 16;
   private static final int IS_INDEX = 32;
+  private static final int HAS_FAILED_ROW_POLICY = 64;
 
   private DefinitionCodec() {}
 
@@ -227,6 +228,7 @@ public final class DefinitionCodec {
   }
 
   private static void writeView(Relation.View view, WireWriter out) {
+    boolean hasPolicy = view.text().failedRows() != FailedRowPolicy.MAY_SPREAD;
     out.writeInt(view.id().number())
         .writeString(view.name())
         .writeList(view.fields(), Field::write)
@@ -236,7 +238,8 @@ public final class DefinitionCodec {
                 | (view.key().isPresent() ? HAS_KEY : 0)
                 | (view.order().isEmpty() ? 0 : HAS_ORDER)
                 | (view.text().unmasked().isEmpty() ? 0 : HAS_UNMASKED)
-                | (view.text().index().isEmpty() ? 0 : IS_INDEX))
+                | (view.text().index().isEmpty() ? 0 : IS_INDEX)
+                | (hasPolicy ? HAS_FAILED_ROW_POLICY : 0))
         .writeInt(view.planVersion());
     view.key().ifPresent(out::writeInts);
     out.writeString(view.sql())
@@ -248,6 +251,9 @@ public final class DefinitionCodec {
       out.writeList(view.text().unmasked(), UnmaskedRead::write);
     }
     view.text().index().ifPresent(index -> index.write(out));
+    if (hasPolicy) {
+      out.writeEnum(view.text().failedRows());
+    }
     RelCodec.write(view.query(), out);
     if (!view.order().isEmpty()) {
       out.writeList(view.order(), RelCodec::writeSortKey);
@@ -276,7 +282,10 @@ public final class DefinitionCodec {
                 in.readList(from -> new RelationId(from.readInt())),
                 (flags & HAS_ZONE_RULES) == 0 ? ZoneRuleDigest.NONE : in.readLong(),
                 (flags & HAS_UNMASKED) == 0 ? List.of() : in.readList(UnmaskedRead::read),
-                (flags & IS_INDEX) == 0 ? Optional.empty() : Optional.of(Index.read(in))),
+                (flags & IS_INDEX) == 0 ? Optional.empty() : Optional.of(Index.read(in)),
+                (flags & HAS_FAILED_ROW_POLICY) == 0
+                    ? FailedRowPolicy.MAY_SPREAD
+                    : in.readEnum(FailedRowPolicy.class)),
             RelCodec.read(in))
         .withPlanVersion(planVersion)
         .sortedBy((flags & HAS_ORDER) == 0 ? List.of() : in.readList(RelCodec::readSortKey));

@@ -1,7 +1,7 @@
 package dev.dunlin.plan;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.Field;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -99,16 +99,22 @@ public record NamedObject(Kind kind, String name, RelationId table) {
           Stream.concat(all(Kind.RELATION, grant.relations()), all(Kind.USER, grant.users()));
       case AccessChange.GrantOnSchemas grant ->
           Stream.concat(all(Kind.SCHEMA, grant.schemas()), all(Kind.USER, grant.users()));
-      case AccessChange.Empower empower -> all(Kind.USER, Lists.concat(empower.users(), empower.roles()));
+      case AccessChange.Empower empower ->
+          all(Kind.USER, Lists.concat(empower.users(), empower.roles()));
       case AccessChange.GrantByDefault grant ->
-          Stream.concat(all(Kind.SCHEMA, grant.schemas()), all(Kind.USER, Lists.concat(grant.creators(), grant.users())));
+          Stream.concat(
+              all(Kind.SCHEMA, grant.schemas()),
+              all(Kind.USER, Lists.concat(grant.creators(), grant.users())));
       case AccessChange.Protect protect -> one(Kind.RELATION, protect.view());
       case AccessChange.CreateSchema create -> one(Kind.USER, create.owner());
       case AccessChange.DropSchemas drop -> all(Kind.SCHEMA, drop.names());
       case AccessChange.Comment comment ->
           one(comment.subject().isSchema() ? Kind.SCHEMA : Kind.RELATION, comment.subject().name());
       case AccessChange.DropUsers drop -> all(Kind.USER, drop.users());
-      case AccessChange.SetUser set -> Stream.concat(all(Kind.USER, set.roles()), set.creates() ? Stream.empty() : one(Kind.USER, set.name()));
+      case AccessChange.SetUser set ->
+          Stream.concat(
+              all(Kind.USER, set.roles()),
+              set.creates() ? Stream.empty() : one(Kind.USER, set.name()));
       case AccessChange.Reassign reassign ->
           Stream.concat(all(Kind.USER, reassign.users()), one(Kind.USER, reassign.standby()));
     };

@@ -17,20 +17,28 @@ public record QueryVersions(List<Entry> entries) {
    *
    * @param firstVersion the position from which it governs
    * @param sql absent once it is forgotten
+   * @param confinesErrors whether a row in error is known to put no other row in doubt
    */
   public record Entry(
-      int number, RelationId id, RelationId origin, long firstVersion, Optional<String> sql) {
+      int number,
+      RelationId id,
+      RelationId origin,
+      long firstVersion,
+      Optional<String> sql,
+      boolean confinesErrors) {
     private static Entry of(Relation relation, long firstVersion) {
       return new Entry(
           relation.queryVersion(),
           relation.id(),
           relation.origin(),
           firstVersion,
-          relation instanceof Relation.View view ? Optional.of(view.sql()) : Optional.empty());
+          relation instanceof Relation.View view ? Optional.of(view.sql()) : Optional.empty(),
+          relation instanceof Relation.View view
+              && view.text().failedRows() != FailedRowPolicy.MAY_SPREAD);
     }
 
     private Entry withoutSql() {
-      return new Entry(number, id, origin, firstVersion, Optional.empty());
+      return new Entry(number, id, origin, firstVersion, Optional.empty(), confinesErrors);
     }
   }
 
@@ -64,11 +72,12 @@ public record QueryVersions(List<Entry> entries) {
     return place + 1 < entries.size() ? entries.get(place + 1).firstVersion() : Long.MAX_VALUE;
   }
 
+  /** A negative number, which format 8 did not have, is that of one that confines its errors. */
   public void write(WireWriter out) {
     out.writeList(
         entries,
         (entry, to) ->
-            to.writeInt(entry.number())
+            to.writeInt(entry.confinesErrors() ? -entry.number() : entry.number())
                 .writeInt(entry.id().number())
                 .writeInt(entry.origin().number())
                 .writeLong(entry.firstVersion())
@@ -77,13 +86,16 @@ public record QueryVersions(List<Entry> entries) {
 
   public static QueryVersions read(WireReader in) {
     return new QueryVersions(
-        in.readList(from ->
-            new Entry(
-                from.readInt(),
-                RelationId.read(from),
-                RelationId.read(from),
-                from.readLong(),
-                from.readList(WireReader::readString).stream().findFirst())));
+        in.readList(from -> {
+          int number = from.readInt();
+          return new Entry(
+              Math.abs(number),
+              RelationId.read(from),
+              RelationId.read(from),
+              from.readLong(),
+              from.readList(WireReader::readString).stream().findFirst(),
+              number < 0);
+        }));
   }
 
   public Entry live() {

@@ -160,6 +160,7 @@ public sealed interface Relation {
      * @param plainViews those whose queries were put into this one, at any depth
      * @param zoneRules the query's {@link ZoneRuleDigest} when it was defined. Format 4 kept none
      * @param index present for an index. Its SELECT then only lists its terms
+     * @param failedRows what is known of its rows in error
      */
     public record Text(
         String sql,
@@ -168,32 +169,47 @@ public sealed interface Relation {
         List<RelationId> plainViews,
         long zoneRules,
         List<UnmaskedRead> unmasked,
-        Optional<Index> index) {
+        Optional<Index> index,
+        FailedRowPolicy failedRows) {
       public static final Text NONE = new Text("", ZoneOffset.UTC, List.of(), List.of());
 
       public Text(
           String sql, ZoneId zone, List<PlainView.Input> inputs, List<RelationId> plainViews) {
-        this(sql, zone, inputs, plainViews, ZoneRuleDigest.NONE, List.of(), Optional.empty());
+        this(
+            sql,
+            zone,
+            inputs,
+            plainViews,
+            ZoneRuleDigest.NONE,
+            List.of(),
+            Optional.empty(),
+            FailedRowPolicy.MAY_SPREAD);
       }
 
       public Text withZoneRulesOf(Rel query) {
-        return new Text(sql, zone, inputs, plainViews, ZoneRuleDigest.of(query), unmasked, index);
+        return new Text(
+            sql, zone, inputs, plainViews, ZoneRuleDigest.of(query), unmasked, index, failedRows);
       }
 
       public Text withInputs(List<PlainView.Input> others) {
-        return new Text(sql, zone, others, plainViews, zoneRules, unmasked, index);
+        return new Text(sql, zone, others, plainViews, zoneRules, unmasked, index, failedRows);
       }
 
       public Text withPlainViews(List<RelationId> others) {
-        return new Text(sql, zone, inputs, others, zoneRules, unmasked, index);
+        return new Text(sql, zone, inputs, others, zoneRules, unmasked, index, failedRows);
       }
 
       public Text with(List<UnmaskedRead> reads) {
-        return new Text(sql, zone, inputs, plainViews, zoneRules, reads, index);
+        return new Text(sql, zone, inputs, plainViews, zoneRules, reads, index, failedRows);
       }
 
       public Text with(Index other) {
-        return new Text(sql, zone, inputs, plainViews, zoneRules, unmasked, Optional.of(other));
+        return new Text(
+            sql, zone, inputs, plainViews, zoneRules, unmasked, Optional.of(other), failedRows);
+      }
+
+      public Text with(FailedRowPolicy other) {
+        return new Text(sql, zone, inputs, plainViews, zoneRules, unmasked, index, other);
       }
     }
 
@@ -214,6 +230,11 @@ public sealed interface Relation {
 
     public List<RelationId> plainViews() {
       return text.plainViews();
+    }
+
+    /** Whether it leaves its rows in error out, so that no reader meets one. */
+    public boolean skipsErrors() {
+      return text.failedRows() == FailedRowPolicy.SKIPPED;
     }
 
     public int sortColumnCount() {

@@ -35,6 +35,9 @@ public final class FaultCarrier {
   /** The first in which no filter of the first rows can hide a failed group key beneath them. */
   private static final int FIRST_ROWS_SINCE = 8;
 
+  /** The first in which a row in doubt keeps its constants readable. */
+  private static final int CONSTANTS_SINCE = 9;
+
   private final Function<RelationId, Relation> relations;
   private final Function<Relation.View, BitSet> safeColumns;
   private final int planVersion;
@@ -82,6 +85,11 @@ public final class FaultCarrier {
     } else if (key.isEmpty() && groupKeys.cardinality() < shown) {
       spared = groupKeys;
     }
+    BitSet withConstants = constantColumns(rel).get(0, shown);
+    withConstants.or(spared);
+    if (planVersion >= CONSTANTS_SINCE && !merges && withConstants.cardinality() < shown) {
+      spared = withConstants;
+    }
     List<Expr> all = carried.columns();
     Rel rows = carried.rel();
     List<Expr> doubts = all.subList(width, all.size());
@@ -97,6 +105,30 @@ public final class FaultCarrier {
       columns.set(at, ErrorExprs.unless(all.get(at), Lists.concat(doubts, unseen)));
     }
     return new Rel.Project(rows, columns);
+  }
+
+  /** Those that are the same for all rows of each part of a union, such as a rule's name. */
+  private static BitSet constantColumns(Rel rel) {
+    BitSet constants = new BitSet();
+    switch (rel) {
+      case Rel.Project project -> {
+        BitSet below = constantColumns(project.input());
+        for (int at = 0; at < project.columns().size(); at++) {
+          Expr column = project.columns().get(at);
+          constants.set(
+              at,
+              column instanceof Expr.Literal
+                  || (column instanceof Expr.Input input && below.get(input.index())));
+        }
+      }
+      case Rel.Filter filter -> constants.or(constantColumns(filter.input()));
+      case Rel.Union union -> {
+        constants.set(0, union.types().size());
+        union.inputs().forEach(input -> constants.and(constantColumns(input)));
+      }
+      default -> {}
+    }
+    return constants;
   }
 
   private boolean holdsInDoubt(Rel rel, List<Integer> key) {
@@ -131,7 +163,7 @@ public final class FaultCarrier {
         Relation read = relations.apply(scan.relation());
         BitSet errors = ColumnPruning.range(read instanceof Relation.Table ? 0 : width);
         if (read instanceof Relation.View view) {
-          errors.andNot(safeColumns.apply(view));
+          errors.andNot(view.skipsErrors() ? ColumnPruning.range(width) : safeColumns.apply(view));
         }
         yield new Carried(scan, width, errors, errors, new BitSet());
       }

@@ -1,9 +1,6 @@
 package dev.dunlin.engine.machine.catalog;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.plan.StagedName;
-import dev.dunlin.plan.access.Access;
-import java.util.Optional;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.plan.Definition;
@@ -12,6 +9,8 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Migration;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Signatures;
+import dev.dunlin.plan.StagedName;
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
@@ -20,6 +19,7 @@ import dev.dunlin.plan.access.Schemas;
 import dev.dunlin.plan.access.User;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -140,7 +140,10 @@ public final class Authorship {
     }
   }
 
-  /** Gives a new relation its owner and its default privileges. Only views have owners, so that one who is no longer an administrator keeps no table. */
+  /**
+   * Gives a new relation its owner and its default privileges. Only views have owners, so that one
+   * who is no longer an administrator keeps no table.
+   */
   static CatalogVersion withOwner(
       Definition definition, long author, CatalogVersion before, CatalogVersion after) {
     Access access = after.access();
@@ -158,7 +161,9 @@ public final class Authorship {
     return access.equals(after.access()) ? after : after.with(access);
   }
 
-  /** The tables that have just got their names, as that of a CREATE TABLE AS does when it is full. */
+  /**
+   * The tables that have just got their names, as that of a CREATE TABLE AS does when it is full.
+   */
   private static List<Relation> unstaged(CatalogVersion before, CatalogVersion after) {
     return before.relations().stream()
         .filter(relation -> StagedName.of(relation).isPresent())

@@ -315,7 +315,8 @@ public final class CatalogStateMachine {
       case Command.Define define -> define(define, version);
       // It may have been protected since it was weighed.
       case Command.Build(BuildOrder.SuspendView one)
-          when one.cause() == BuildOrder.Cause.OVER_SHARE && Shares.protectedViews(catalog).contains(one.view()) -> {}
+          when one.cause() == BuildOrder.Cause.OVER_SHARE
+              && Shares.protectedViews(catalog).contains(one.view()) -> {}
       case Command.Build(BuildOrder order) -> {
         // A definition that comes after its cancel is taken for a repeat.
         if (order instanceof BuildOrder.Cancel(long ticket)) {

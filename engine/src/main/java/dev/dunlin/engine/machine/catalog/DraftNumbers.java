@@ -62,7 +62,8 @@ final class DraftNumbers {
             text.plainViews().stream().map(this::real).toList(),
             text.zoneRules(),
             text.unmasked(),
-            text.index()),
+            text.index(),
+            text.failedRows()),
         Rels.mapRelations(view.query(), this::real),
         view.planVersion(),
         view.order());

@@ -1,30 +1,31 @@
 package dev.dunlin.engine.machine.catalog;
 
 import dev.dunlin.core.RelationId;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import dev.dunlin.plan.access.Power;
-import dev.dunlin.plan.access.Limit;
-import dev.dunlin.plan.access.User;
-import dev.dunlin.plan.access.Access;
-import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.dataflow.CpuPeriod;
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.Relation;
+import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.Limit;
+import dev.dunlin.plan.access.Power;
+import dev.dunlin.plan.access.User;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Says whose views may take how much of a shard's CPU under overload. All that it goes by is in the
  * catalog. See journal/shares.md.
@@ -47,7 +48,8 @@ public final class Shares {
   private record Account(long role, double share, boolean isDefault) {}
 
   /** A view that may be suspended. */
-  private record Exposed(RelationId view, long owner, List<Account> accounts, List<Integer> operators) {}
+  private record Exposed(
+      RelationId view, long owner, List<Account> accounts, List<Integer> operators) {}
 
   private record Charge(Exposed of, double part) {}
 

@@ -1,8 +1,7 @@
 package dev.dunlin.engine.machine.shard;
 
-import java.util.function.Consumer;
-import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.Overrun;
 import dev.dunlin.dataflow.ShardFlow;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * The administration of one shard: the limits that its node sets, and the statistics that it asks

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.machine.catalog;
 
-import dev.dunlin.plan.access.Limit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Bytes;
@@ -15,6 +14,7 @@ import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;
@@ -66,8 +66,18 @@ class AccessRulesTest implements CatalogStateMachine.Listener {
   void rolesLimitsAndDefaultPrivilegesOutliveACatalogSnapshot() {
     catalogStateMachine.apply(List.of(new Command.Upgrade(Level.V9)), ++version);
     createUser("ann");
-    change(new AccessChange.SetUser(true, "bob", Optional.empty(), Set.of(), Set.of(), Map.of(Limit.MAX_VIEWS, 3L, Limit.CPU_SHARE, 20L), List.of("ann")));
-    change(new AccessChange.GrantByDefault(false, Set.of(Privilege.SELECT), List.of("ann"), List.of(), List.of("bob")));
+    change(
+        new AccessChange.SetUser(
+            true,
+            "bob",
+            Optional.empty(),
+            Set.of(),
+            Set.of(),
+            Map.of(Limit.MAX_VIEWS, 3L, Limit.CPU_SHARE, 20L),
+            List.of("ann")));
+    change(
+        new AccessChange.GrantByDefault(
+            false, Set.of(Privilege.SELECT), List.of("ann"), List.of(), List.of("bob")));
     Access before = access();
 
     Bytes catalogSnapshot = catalogStateMachine.catalogSnapshot();

@@ -1,23 +1,25 @@
 package dev.dunlin.node.postgres;
 
-import dev.dunlin.core.SqlState;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
-import java.sql.SQLException;
-import java.sql.Connection;
 import static dev.dunlin.node.postgres.SqlCluster.number;
-import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
-import org.junit.jupiter.api.Test;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.dunlin.core.SqlState;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Roles, default privileges and a role's limits. */
 @Timeout(120)
 class RolesTest {
@@ -161,7 +163,8 @@ class RolesTest {
     run(ann, "CREATE MATERIALIZED VIEW lab.shared AS TABLE lab.pay");
     assertThat(rows(bob, "TABLE lab.shared")).containsExactly("1");
     for (String kind : List.of("VIEW", "MATERIALIZED VIEW", "OR REPLACE MATERIALIZED VIEW")) {
-      assertThat(stateOf(ann, "CREATE " + kind + " lab.leak AS TABLE lab.secret")).isEqualTo(DENIED);
+      assertThat(stateOf(ann, "CREATE " + kind + " lab.leak AS TABLE lab.secret"))
+          .isEqualTo(DENIED);
     }
     assertThat(stateOf(ann, "CREATE OR REPLACE MATERIALIZED VIEW lab.shared AS TABLE lab.secret"))
         .isEqualTo(DENIED);
@@ -198,7 +201,10 @@ class RolesTest {
     run(admin, "ALTER ROLE staff SET statement_timeout = '300ms'");
     // A read brings her node's catalog up to date. It may be too slow itself.
     var _ = SqlCluster.outcome(ann, "TABLE lab.pay");
-    assertThat(stateOf(ann, "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b < 0"))
+    assertThat(
+            stateOf(
+                ann,
+                "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b < 0"))
         .isEqualTo(SqlState.CANCELED);
     // An idle subscription's progress rows are a second apart.
     for (int fetch = 0; fetch < 3; fetch++) {

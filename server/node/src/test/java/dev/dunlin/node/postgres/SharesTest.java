@@ -1,37 +1,38 @@
 package dev.dunlin.node.postgres;
 
-import org.jspecify.annotations.Nullable;
+import static dev.dunlin.node.postgres.SqlCluster.number;
+import static dev.dunlin.node.postgres.SqlCluster.outcome;
+import static dev.dunlin.node.postgres.SqlCluster.rows;
+import static dev.dunlin.node.postgres.SqlCluster.run;
+import static dev.dunlin.node.postgres.SqlCluster.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.dunlin.core.SqlState;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
-import dev.dunlin.dataflow.CpuPeriod;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.machine.catalog.Shares;
-import static dev.dunlin.node.postgres.SqlCluster.outcome;
-import static dev.dunlin.node.postgres.SqlCluster.error;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Relation;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
-import java.sql.SQLException;
-import java.sql.Connection;
-import static dev.dunlin.node.postgres.SqlCluster.number;
-import static dev.dunlin.node.postgres.SqlCluster.stateOf;
-import static dev.dunlin.node.postgres.SqlCluster.rows;
-import static dev.dunlin.node.postgres.SqlCluster.run;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Which views an overload suspends, and that they come back whatever happens meanwhile. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SharesTest {
@@ -87,7 +88,10 @@ class SharesTest {
     for (String cost : costs.split(" ", -1)) {
       String name = cost.substring(0, cost.indexOf('='));
       percentages.put(name, Long.valueOf(cost.substring(name.length() + 1)));
-      create(name.replaceAll("\\d", ""), name, "SELECT shop + %d AS shop, count(*) FROM pay GROUP BY 1".formatted(percentages.size()));
+      create(
+          name.replaceAll("\\d", ""),
+          name,
+          "SELECT shop + %d AS shop, count(*) FROM pay GROUP BY 1".formatted(percentages.size()));
     }
     run(admin, setting);
     Catalog catalog = CLUSTER.catalog();
@@ -109,7 +113,8 @@ class SharesTest {
 
   /** The events share one overload, since that and a return take half a minute. */
   @Test
-  void suspendedViewsComeBackExactAcrossAReplaceMigrationsARetentionAndAFailover() throws Exception {
+  void suspendedViewsComeBackExactAcrossAReplaceMigrationsARetentionAndAFailover()
+      throws Exception {
     run(admin, "ALTER ROLE analysts SET cpu_share = 1");
     create("admin", "rule", "SELECT shop, count(*) FROM pay WHERE shop = 1 GROUP BY 1");
     create("ann", "costly", costlyQuery(0));
@@ -149,7 +154,8 @@ class SharesTest {
   private static String costlyQuery(int first) {
     return IntStream.range(first, first + 5)
         .mapToObj(n -> "md5((id + %d)::text) ~ '(ab|cd)+0[a-f]'".formatted(n))
-        .collect(Collectors.joining(" OR ", "SELECT shop, count(*) FROM pay WHERE ", " GROUP BY 1"));
+        .collect(
+            Collectors.joining(" OR ", "SELECT shop, count(*) FROM pay WHERE ", " GROUP BY 1"));
   }
 
   /** The load starts low, since code that is not compiled yet would be over those limits. */

@@ -364,6 +364,8 @@ class UsersTest {
     List<String> told = List.of("insert|large|7", "error|null|null", "insert|large|9");
     assertThat(nextChanges(ann, 3)).containsExactlyElementsOf(told);
     assertThat(nextChanges(bob, 3)).containsExactlyElementsOf(told);
+    assertThat(rows(admin, "SELECT card FROM alerts WHERE rule = 'large'")).containsOnly("7", "9");
+    assertThat(stateOf(admin, "SELECT card FROM alerts WHERE rule = 'spread'")).isEqualTo("22012");
 
     run(ann, subscribe + " AFTER " + before);
     assertThat(nextChanges(ann, 2)).containsExactlyElementsOf(told.subList(1, 3));
@@ -373,6 +375,9 @@ class UsersTest {
     run(admin, spread.formatted("nullif(min(amount), 0)"));
     assertThat(nextChanges(ann)).containsExactly("clear|null|null");
     assertThat(nextChanges(bob)).containsExactly("clear|null|null");
+
+    run(ann, subscribe + " AFTER " + before);
+    assertThat(nextChanges(ann, 3)).containsExactly(told.get(1), told.get(2), "clear|null|null");
   }
 
   @Test

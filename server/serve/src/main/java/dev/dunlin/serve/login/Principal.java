@@ -1,6 +1,5 @@
 package dev.dunlin.serve.login;
 
-import dev.dunlin.plan.access.Limit;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -11,6 +10,7 @@ import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.plan.access.Permissions;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.Privilege;

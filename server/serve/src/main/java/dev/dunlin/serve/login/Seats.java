@@ -1,13 +1,13 @@
 package dev.dunlin.serve.login;
 
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
-import dev.dunlin.plan.access.Limit;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.serve.ClientConnection;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;

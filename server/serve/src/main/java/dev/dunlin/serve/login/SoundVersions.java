@@ -138,12 +138,16 @@ public final class SoundVersions implements Subscription {
     }
   }
 
-  /** The plan of an earlier query version is not kept. */
+  /** The plan of an earlier query version is not kept, but its binder may have left the answer. */
   private boolean spreadsIn(int queryVersion) {
     Catalog catalog = database.catalog();
-    return !(catalog.findByOrigin(origin).orElse(null) instanceof Relation.View view)
-        || view.queryVersion() != queryVersion
-        || FailingConditions.maySpreadIn(view, catalog);
+    if (!(catalog.findByOrigin(origin).orElse(null) instanceof Relation.View view)) {
+      return true;
+    }
+    return view.queryVersion() == queryVersion
+        ? FailingConditions.maySpreadIn(view, catalog)
+        : catalog.queryVersions(view).entries().stream()
+            .noneMatch(entry -> entry.number() == queryVersion && entry.confinesErrors());
   }
 
   private long readSoundVersion(long versionMin) {

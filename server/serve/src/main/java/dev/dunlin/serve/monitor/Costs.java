@@ -1,17 +1,11 @@
 package dev.dunlin.serve.monitor;
 
-import dev.dunlin.engine.machine.catalog.Shares;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.dataflow.OperatorUse;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Workings;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
-import dev.dunlin.plan.access.Access;
-import dev.dunlin.plan.access.User;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

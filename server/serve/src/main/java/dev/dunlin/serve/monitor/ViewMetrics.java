@@ -1,9 +1,9 @@
 package dev.dunlin.serve.monitor;
 
-import dev.dunlin.engine.machine.catalog.Shares;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.machine.catalog.Shares;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import io.micrometer.core.instrument.Gauge;

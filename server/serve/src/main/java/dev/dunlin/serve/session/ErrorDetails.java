@@ -1,6 +1,5 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.sql.syntax.Timeouts;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
@@ -9,6 +8,7 @@ import dev.dunlin.operators.SplitQuery;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.serve.cause.CauseSearch;
+import dev.dunlin.sql.syntax.Timeouts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

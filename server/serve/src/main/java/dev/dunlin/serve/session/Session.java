@@ -1,10 +1,10 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.plan.access.Limit;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.access.Limit;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.rows.transaction.Clocks;
@@ -314,7 +314,8 @@ public final class Session implements AutoCloseable {
   }
 
   void startTimeout() {
-    waiter.beginStatement(settings.timeoutMillis(), principal.limits(Limit.STATEMENT_TIMEOUT).values());
+    waiter.beginStatement(
+        settings.timeoutMillis(), principal.limits(Limit.STATEMENT_TIMEOUT).values());
   }
 
   void endTransaction(boolean committed) {

@@ -1,20 +1,17 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.sql.syntax.Timeouts;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.rows.wire.Utf8;
+import dev.dunlin.sql.syntax.Timeouts;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The settings that a session knows. A value that we would not honour is refused. */

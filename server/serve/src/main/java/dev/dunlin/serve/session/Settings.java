@@ -1,12 +1,12 @@
 package dev.dunlin.serve.session;
 
-import dev.dunlin.sql.syntax.Timeouts;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.rows.wire.Backend;
+import dev.dunlin.sql.syntax.Timeouts;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.EnumMap;

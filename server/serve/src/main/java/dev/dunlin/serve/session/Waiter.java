@@ -1,9 +1,9 @@
 package dev.dunlin.serve.session;
 
-import java.util.Collection;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;

@@ -1,14 +1,16 @@
 package dev.dunlin.serve.system;
 
-import dev.dunlin.plan.access.Policies;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.access.AccessChange;
+import dev.dunlin.plan.access.Policies;
 import dev.dunlin.plan.access.Power;
 import dev.dunlin.plan.access.User;
 
-/** The tables of users and grants. All but administrators see only their own rows and their roles'. */
+/**
+ * The tables of users and grants. All but administrators see only their own rows and their roles'.
+ */
 record AccessTables(User reader, Catalog catalog) {
   Listing users() {
     Listing rows =
@@ -40,11 +42,15 @@ record AccessTables(User reader, Catalog catalog) {
 
   Listing limits() {
     Listing rows = new Listing("role, name, value:BIGINT");
-    catalog.access().policies().limits().forEach((role, limits) -> {
-      if (isShown(role)) {
-        limits.forEach((limit, value) -> rows.add(name(role), limit.word(), value));
-      }
-    });
+    catalog
+        .access()
+        .policies()
+        .limits()
+        .forEach((role, limits) -> {
+          if (isShown(role)) {
+            limits.forEach((limit, value) -> rows.add(name(role), limit.word(), value));
+          }
+        });
     return rows;
   }
 

@@ -117,6 +117,9 @@ final class Describing {
             }
           });
     }
+    if (relation instanceof Relation.View view && view.skipsErrors()) {
+      options.add("on_error=skip");
+    }
     return options;
   }
 

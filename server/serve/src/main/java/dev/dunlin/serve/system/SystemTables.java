@@ -1,6 +1,5 @@
 package dev.dunlin.serve.system;
 
-import dev.dunlin.engine.machine.catalog.Shares;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -9,6 +8,7 @@ import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
+import dev.dunlin.engine.machine.catalog.Shares;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Founding;
@@ -68,7 +68,8 @@ public record SystemTables(
           case "dunlin.users" -> new AccessTables(principal.user(), catalog.get()).users();
           case "dunlin.members" -> new AccessTables(principal.user(), catalog.get()).members();
           case "dunlin.limits" -> new AccessTables(principal.user(), catalog.get()).limits();
-          case "dunlin.default_grants" -> new AccessTables(principal.user(), catalog.get()).defaultGrants();
+          case "dunlin.default_grants" ->
+              new AccessTables(principal.user(), catalog.get()).defaultGrants();
           case "dunlin.grants" -> new AccessTables(principal.user(), catalog.get()).grants();
           default -> null;
         };
@@ -203,7 +204,7 @@ public record SystemTables(
             Shares.ownerOf(view, catalog.get()).name(),
             cost.map(Costs.Cost::recentCores).map(Double::doubleToLongBits).orElse(null),
             cost.map(Costs.Cost::diskBytes).orElse(null),
-protectedViews.contains(view.id()));
+            protectedViews.contains(view.id()));
       }
     }
     return rows;

@@ -52,11 +52,12 @@ class SeatsTest {
 
   private static List<Seats.Seat> fill(Seats seats, Principal principal) {
     List<Seats.Seat> taken = new ArrayList<>();
-    assertThatThrownBy(() -> {
-          while (true) {
-            taken.add(seats.take(principal, null));
-          }
-        })
+    assertThatThrownBy(
+            () -> {
+              while (true) {
+                taken.add(seats.take(principal, null));
+              }
+            })
         .hasMessageContaining("too many clients");
     return taken;
   }

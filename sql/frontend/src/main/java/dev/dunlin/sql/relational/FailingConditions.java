@@ -43,12 +43,13 @@ public final class FailingConditions {
    * only its own row in doubt.
    */
   public static boolean maySpreadIn(Relation.View view, Catalog catalog) {
-    if (catalog.find(view.id()).isEmpty()
-        && Rels.relations(view.query()).stream().anyMatch(id -> catalog.find(id).isEmpty())) {
-      // It has been replaced, and the plan of one of its inputs is gone.
-      return true;
-    }
-    return combinesDoubts(view.query(), catalog, new HashSet<>());
+    return !view.skipsErrors() && maySpreadIn(view.query(), catalog);
+  }
+
+  /** The same for a view's query. If it has been replaced, the plan of an input may be gone. */
+  public static boolean maySpreadIn(Rel query, Catalog catalog) {
+    return Rels.relations(query).stream().anyMatch(id -> catalog.find(id).isEmpty())
+        || combinesDoubts(query, catalog, new HashSet<>());
   }
 
   private static boolean combinesDoubts(Rel plan, Catalog catalog, Set<RelationId> seen) {
@@ -56,6 +57,7 @@ public final class FailingConditions {
       case Rel.Scan scan ->
           seen.add(scan.relation())
               && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view
+              && !view.skipsErrors()
               && combinesDoubts(view.query(), catalog, seen);
       case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Timed _, Rel.Union _ ->
           Rels.inputs(plan).stream().anyMatch(input -> combinesDoubts(input, catalog, seen));
@@ -150,7 +152,7 @@ public final class FailingConditions {
     BitSet columns = views.get(id);
     if (columns == null) {
       columns = new BitSet();
-      if (catalog.find(id).orElse(null) instanceof Relation.View view) {
+      if (catalog.find(id).orElse(null) instanceof Relation.View view && !view.skipsErrors()) {
         columns.or(fallible(view.query()));
         // An error anywhere in a row of a view that it reads spreads over its own row.
         if (readsFailedRows(view.query())) {

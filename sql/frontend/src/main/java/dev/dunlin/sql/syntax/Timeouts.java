@@ -1,8 +1,9 @@
 package dev.dunlin.sql.syntax;
 
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** Reads a time as PostgreSQL's settings write one, such as {@code 30s}. */
 public final class Timeouts {
   private Timeouts() {}

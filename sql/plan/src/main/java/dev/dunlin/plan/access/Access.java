@@ -22,7 +22,14 @@ import java.util.stream.Stream;
  */
 public final class Access {
   public static final Access NONE =
-      new Access(new TreeMap<>(), new TreeMap<>(), 0, new TreeSet<>(), Schemas.NONE, Comments.NONE, Policies.NONE);
+      new Access(
+          new TreeMap<>(),
+          new TreeMap<>(),
+          0,
+          new TreeSet<>(),
+          Schemas.NONE,
+          Comments.NONE,
+          Policies.NONE);
 
   /** In place of a user's id, for a grant to all users. */
   public static final long PUBLIC = -1;
@@ -33,7 +40,9 @@ public final class Access {
   /** The same for the relations' {@link Openings}, which format 7 did not have. */
   private static final long HAS_OPENINGS = 1L << 61;
 
-  /** The same for the users' {@link Roles} and the {@link Policies}, which format 8 did not have. */
+  /**
+   * The same for the users' {@link Roles} and the {@link Policies}, which format 8 did not have.
+   */
   private static final long HAS_ROLES = 1L << 60;
 
   /** A privilege that a user, or {@link #PUBLIC}, has on a relation. */
@@ -240,7 +249,7 @@ public final class Access {
     return withRights(List.of(from), _ -> Rights.NONE)
         .withRights(List.of(to), _ -> rights(from))
         .with(comments.renamed(from, to))
-.with(policies.renamed(from, to));
+        .with(policies.renamed(from, to));
   }
 
   /** Without the rights on relations that are gone. */
@@ -345,7 +354,10 @@ public final class Access {
     boolean hasRoles =
         !policies.equals(Policies.NONE)
             || !users.values().stream().map(User::roles).allMatch(Roles.NONE::equals);
-    long flags = (hasSchemas ? HAS_SCHEMAS : 0) | (openings.isEmpty() ? 0 : HAS_OPENINGS) | (hasRoles ? HAS_ROLES : 0);
+    long flags =
+        (hasSchemas ? HAS_SCHEMAS : 0)
+            | (openings.isEmpty() ? 0 : HAS_OPENINGS)
+            | (hasRoles ? HAS_ROLES : 0);
     boolean isAsInFormat5 =
         flags == 0
             && dates.isEmpty()
@@ -420,7 +432,13 @@ public final class Access {
       policies = Policies.read(in);
     }
     return new Access(
-        users, relations, flagged & ~(HAS_SCHEMAS | HAS_OPENINGS | HAS_ROLES), droppedNames, schemas, comments, policies);
+        users,
+        relations,
+        flagged & ~(HAS_SCHEMAS | HAS_OPENINGS | HAS_ROLES),
+        droppedNames,
+        schemas,
+        comments,
+        policies);
   }
 
   static void writeId(Long id, WireWriter out) {

@@ -1,10 +1,10 @@
 package dev.dunlin.plan.access;
 
-import java.util.Map;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -21,9 +21,20 @@ public sealed interface AccessChange {
    * @param roles those that it joins
    */
   record SetUser(
-      boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed, Map<Limit, Long> limits, List<String> roles)
+      boolean creates,
+      String name,
+      Optional<String> verifier,
+      Set<Power> added,
+      Set<Power> removed,
+      Map<Limit, Long> limits,
+      List<String> roles)
       implements AccessChange {
-    public SetUser(boolean creates, String name, Optional<String> verifier, Set<Power> added, Set<Power> removed) {
+    public SetUser(
+        boolean creates,
+        String name,
+        Optional<String> verifier,
+        Set<Power> added,
+        Set<Power> removed) {
       this(creates, name, verifier, added, removed, Map.of(), List.of());
     }
 
@@ -41,14 +52,21 @@ public sealed interface AccessChange {
   record DropUsers(List<String> users, boolean ifExists) implements AccessChange {}
 
   /** GRANT, or with {@code revokes} REVOKE, of roles and of what holds in the whole cluster. */
-  record Empower(boolean revokes, Set<Power> powers, List<String> users, List<String> roles) implements AccessChange {
+  record Empower(boolean revokes, Set<Power> powers, List<String> users, List<String> roles)
+      implements AccessChange {
     public Empower(boolean revokes, Set<Power> powers, List<String> users) {
       this(revokes, powers, users, List.of());
     }
   }
 
   /** ALTER DEFAULT PRIVILEGES. With no schemas named, it is for all. */
-  record GrantByDefault(boolean revokes, Set<Privilege> privileges, List<String> creators, List<String> schemas, List<String> users) implements AccessChange {}
+  record GrantByDefault(
+      boolean revokes,
+      Set<Privilege> privileges,
+      List<String> creators,
+      List<String> schemas,
+      List<String> users)
+      implements AccessChange {}
 
   /** Says whether a materialized view may be suspended for its owner's share. */
   record Protect(String view, boolean isProtected) implements AccessChange {}
@@ -107,7 +125,9 @@ public sealed interface AccessChange {
         boolean isAsInFormat8 = set.limits().isEmpty() && set.roles().isEmpty();
         writeTexts(
             set.verifier().stream().toList(),
-            out.writeByte(isAsInFormat8 ? 'S' : 'L').writeBoolean(set.creates()).writeString(set.name()));
+            out.writeByte(isAsInFormat8 ? 'S' : 'L')
+                .writeBoolean(set.creates())
+                .writeString(set.name()));
         EnumSets.write(set.added(), out);
         EnumSets.write(set.removed(), out);
         if (!isAsInFormat8) {
@@ -118,7 +138,9 @@ public sealed interface AccessChange {
       case DropUsers drop ->
           writeTexts(drop.users(), out.writeByte('D')).writeBoolean(drop.ifExists());
       case Empower empower -> {
-        EnumSets.write(empower.powers(), out.writeByte(empower.roles().isEmpty() ? 'E' : 'M').writeBoolean(empower.revokes()));
+        EnumSets.write(
+            empower.powers(),
+            out.writeByte(empower.roles().isEmpty() ? 'E' : 'M').writeBoolean(empower.revokes()));
         writeTexts(empower.users(), out);
         if (!empower.roles().isEmpty()) {
           writeTexts(empower.roles(), out);
@@ -178,8 +200,19 @@ public sealed interface AccessChange {
               tag == 'S' ? Map.of() : Limit.read(in),
               tag == 'S' ? List.of() : readTexts(in));
       case 'D' -> new DropUsers(readTexts(in), in.readBoolean());
-      case 'E', 'M' -> new Empower(in.readBoolean(), EnumSets.read(Power.class, in), readTexts(in), tag == 'E' ? List.of() : readTexts(in));
-      case 'F' -> new GrantByDefault(in.readBoolean(), EnumSets.read(Privilege.class, in), readTexts(in), readTexts(in), readTexts(in));
+      case 'E', 'M' ->
+          new Empower(
+              in.readBoolean(),
+              EnumSets.read(Power.class, in),
+              readTexts(in),
+              tag == 'E' ? List.of() : readTexts(in));
+      case 'F' ->
+          new GrantByDefault(
+              in.readBoolean(),
+              EnumSets.read(Privilege.class, in),
+              readTexts(in),
+              readTexts(in),
+              readTexts(in));
       case 'P' -> new Protect(in.readString(), in.readBoolean());
       case 'G', 'A' ->
           new Grant(

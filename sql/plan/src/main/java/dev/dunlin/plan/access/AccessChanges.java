@@ -89,10 +89,13 @@ public final class AccessChanges {
     grant.schemas().forEach(this::requireSchema);
     Policies policies = access.policies();
     for (String creator : grant.creators()) {
-      for (String schema : grant.schemas().isEmpty() ? List.of(Policies.DefaultGrant.ANY_SCHEMA) : grant.schemas()) {
+      for (String schema :
+          grant.schemas().isEmpty() ? List.of(Policies.DefaultGrant.ANY_SCHEMA) : grant.schemas()) {
         for (String user : grant.users()) {
           for (Privilege privilege : grant.privileges()) {
-            var one = new Policies.DefaultGrant(existing(creator).id(), schema, idOrPublic(user), privilege);
+            var one =
+                new Policies.DefaultGrant(
+                    existing(creator).id(), schema, idOrPublic(user), privilege);
             policies = grant.revokes() ? policies.withoutDefaults(one::equals) : policies.with(one);
             if (policies.defaults().size() > DEFAULTS_MAX) {
               throw new SqlException(

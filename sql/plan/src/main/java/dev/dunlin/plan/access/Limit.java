@@ -1,11 +1,12 @@
 package dev.dunlin.plan.access;
 
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.Map;
+
 /** What an administrator may bound for a role. A limit counts the role and its members together. */
 public enum Limit {
   /** The percentage of a shard's work that their views may take under overload. */

@@ -89,7 +89,7 @@ public final class OpenedRelations {
         : access.users().stream()
             .filter(user ->
                 user.isOrBelongsTo(rights.owner())
-                    || user.ids().stream().anyMatch(rights.grants()::containsKey))
+                    || user.ids().stream().anyMatch(id -> !rights.of(id).isEmpty()))
             .toList();
   }
 

@@ -152,8 +152,8 @@ public final class Permissions {
     Access.Rights rights = catalog.access().rights(nameOf(relation));
     return user.grantees().stream()
         .filter(id -> rights.lets(id, privilege))
-        .mapToLong(id ->
-            Math.max(rights.dateOf(id, privilege), user.roles().since().getOrDefault(id, 0L)))
+        .mapToLong(
+            id -> Math.max(rights.dateOf(id, privilege), user.roles().since().getOrDefault(id, 0L)))
         .map(date -> Math.max(date, rights.openings().of(user.id())));
   }
 
@@ -218,7 +218,11 @@ public final class Permissions {
   /** For a new materialized view or index. The catalog must have no names of dropped ones. */
   public void checkHasRoomForView() {
     if (!user.has(Power.SUPERUSER)) {
-      catalog.access().policies().limitsOn(user, Limit.MAX_VIEWS).forEach(this::checkHasRoomForView);
+      catalog
+          .access()
+          .policies()
+          .limitsOn(user, Limit.MAX_VIEWS)
+          .forEach(this::checkHasRoomForView);
     }
   }
 
@@ -231,8 +235,8 @@ public final class Permissions {
     Access access = catalog.access();
     long count =
         access.relationNames().stream()
-            .filter(name ->
-                access.user(access.rights(name).owner()).orElseThrow().isOrBelongsTo(role))
+            .filter(
+                name -> access.user(access.rights(name).owner()).orElseThrow().isOrBelongsTo(role))
             .filter(name -> catalog.find(name).map(Relation.View.class::isInstance).orElse(true))
             .count();
     if (count >= viewsMax) {

@@ -1,17 +1,18 @@
 package dev.dunlin.plan.access;
 
-import dev.dunlin.core.WireWriter;
-import dev.dunlin.core.WireReader;
-import java.util.function.Predicate;
-import java.util.Collections;
-import java.util.SortedSet;
-import java.util.SortedMap;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.OptionalLong;
-import java.util.Map;
-import java.util.List;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
 /**
  * What administrators have set for roles and views, other than grants. Immutable.
  *
@@ -112,6 +113,9 @@ public record Policies(
         new TreeSet<>(in.readList(WireReader::readString)),
         in.readList(from ->
             new DefaultGrant(
-                from.readLong(), from.readString(), from.readLong(), from.readEnum(Privilege.class))));
+                from.readLong(),
+                from.readString(),
+                from.readLong(),
+                from.readEnum(Privilege.class))));
   }
 }

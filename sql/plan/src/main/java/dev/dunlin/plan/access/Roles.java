@@ -1,16 +1,17 @@
 package dev.dunlin.plan.access;
 
-import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.SortedSet;
-import java.util.SortedMap;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
 /**
  * The roles that one user belongs to. A role is a user too, as in PostgreSQL.
  *

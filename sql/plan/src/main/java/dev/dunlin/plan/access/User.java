@@ -1,11 +1,11 @@
 package dev.dunlin.plan.access;
 
 import dev.dunlin.core.Lists;
-import java.util.List;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -16,7 +16,8 @@ import java.util.function.Predicate;
  * @param id never used again, so a new user of an old name inherits nothing
  * @param verifier of its password, as PostgreSQL stores one, or empty if it has none
  */
-public record User(long id, String name, String verifier, Set<Power> powers, Dates dates, Roles roles) {
+public record User(
+    long id, String name, String verifier, Set<Power> powers, Dates dates, Roles roles) {
   /**
    * The positions at which it was last given these powers, or 0 if it has had them from its start
    * or from before format 6. They show a revoke that a new grant has followed.
@@ -73,7 +74,12 @@ public record User(long id, String name, String verifier, Set<Power> powers, Dat
 
   User changed(Optional<String> newVerifier, Set<Power> added, Set<Power> removed) {
     return new User(
-        id, name, newVerifier.orElse(verifier), EnumSets.changed(powers, added, removed), dates, roles);
+        id,
+        name,
+        newVerifier.orElse(verifier),
+        EnumSets.changed(powers, added, removed),
+        dates,
+        roles);
   }
 
   User with(Dates other) {

@@ -29,7 +29,8 @@ public final class ViewHistory {
                     entry.id(),
                     entry.origin(),
                     catalog.numbering().versionOf(entry.firstVersion()),
-                    entry.sql()))
+                    entry.sql(),
+                    entry.confinesErrors()))
             .toList());
   }
 
