@@ -16,3 +16,8 @@ models:
     columns:
       - {name: rule, description: The rule's name., data_tests: [not_null]}
       - {name: subject, data_tests: [not_null]}
+unit_tests:
+  - name: only_large_payments_alert
+    model: large_payment
+    given: [{input: "ref('approved')", rows: [{id: 1, amount: 2000}, {id: 2, amount: 5}]}]
+    expect: {rows: [{id: 1}]}

@@ -117,3 +117,9 @@
 {% macro dunlin__drop_table(relation) %}drop table if exists {{ relation }}{% endmacro %}
 {% macro dunlin__drop_view(relation) %}drop view if exists {{ relation }}{% endmacro %}
 {% macro dunlin__drop_materialized_view(relation) %}drop materialized view if exists {{ relation }}{% endmacro %}
+
+{# There are no temporary tables. A unit test makes an empty one to learn its types, and drops it again. #}
+{% macro dunlin__create_table_as(temporary, relation, sql) %}
+  create table {{ relation }} as ({{ sql }}
+  )
+{% endmacro %}

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.backup.Backup;
 import dev.dunlin.backup.Place;
 import dev.dunlin.backup.Restore;
+import dev.dunlin.connect.kafka.ConnectorHost;
+import dev.dunlin.core.disk.MemoryScratch;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -239,6 +242,29 @@ final class HistoryTest {
       sql.execute("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) FROM h");
       await(sql, "SELECT last_error LIKE '%own history%' FROM dunlin.sinks");
       assertThat(rows(sql, CHANGES)).containsExactly(FIRST);
+    }
+  }
+
+  @Test
+  void twoWritersAtOnceRecordEachChangeOnce() throws Exception {
+    List<ConnectorHost> rivals =
+        IntStream.range(0, cluster.size())
+            .mapToObj(node ->
+                new ConnectorHost(
+                    cluster.database(node), new MemoryScratch(() -> false), (_, _) -> {}))
+            .toList();
+    try (Connection connection = cluster.connect(0);
+        Statement sql = begin(connection)) {
+      sql.execute("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n % 2 AS odd FROM t");
+      for (int k = 2; k <= 100; k++) {
+        sql.execute("INSERT INTO t VALUES (%d, %d)".formatted(k, k));
+        assertThat(rows(sql, "SELECT count(*) FROM v")).containsExactly(Integer.toString(k));
+      }
+      await(sql, "SELECT count(*) >= 102 FROM h");
+      assertThat(rows(sql, "SELECT count(*), (SELECT sum(copies) FROM h_state) FROM h"))
+          .containsExactly("102|100");
+    } finally {
+      rivals.forEach(ConnectorHost::close);
     }
   }
 

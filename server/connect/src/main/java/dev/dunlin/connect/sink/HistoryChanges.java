@@ -36,6 +36,9 @@ final class HistoryChanges {
   /** Changes wait until their keys are worth a read. */
   private static final long WAITING_BYTES_MAX = 1 << 20;
 
+  /** One keyless row may have millions of copies. */
+  private static final int WAITING_REMOVALS_MAX = 8192;
+
   /** Rows in error show none of their cells, so all count as copies of one entry with no row. */
   private static final String ERRORS = "errors";
 
@@ -112,6 +115,9 @@ final class HistoryChanges {
     ChangeOp op = entry.row == null ? ChangeOp.CLEAR : ChangeOp.DELETE;
     for (long copy = seen; copy < entry.copies; copy++) {
       waiting.add(new Change(snapshot, cause, op, entry.id, entry.key, entry.row, false));
+      if (waiting.size() >= WAITING_REMOVALS_MAX) {
+        flush();
+      }
     }
   }
 

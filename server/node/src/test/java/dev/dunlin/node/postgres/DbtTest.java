@@ -55,7 +55,7 @@ class DbtTest {
         edit("functions/is_large.sql", "1000", "500");
         edit("models/rules/card_count_10m.sql", ">= 12", ">= 13");
         edit("seeds/risky_mcc.csv", "7995,3", "7995,1");
-        dbt(0, "build", "--exclude-resource-type", "test");
+        dbt(0, "build", "--exclude-resource-type", "test", "unit_test");
         assertThat(rows(sql, "SELECT name FROM dunlin.queries WHERE query_version > 1 ORDER BY 1"))
             .containsExactly("risk.alerts", "risk.card_count_10m", "risk.large_payment");
         assertThat(changes(pager, sql))
