@@ -7,7 +7,7 @@ These verdicts come from reading. No test was run against a broken product to co
 
 **`Format8Test.awaitReplay`** repeats a first read for up to two minutes while it gets "the cluster is behind". All checks of rows are unchanged, and G12 allows that error.
 But the test no longer shows that the first read after an upgrade succeeds, and its scenes no longer meet the replay. [The same failure of `Format6Test`](bugs/read-gave-up-behind-an-upgrade.md) was taken for a bug, and the read was made to wait.
-That wait needs a view that is being rebuilt, and format 8's views are kept. The guarantees also say that "a read waits while a new owner replays a shard". Either the read should wait here too, or the manual should state the error.
+That wait needs a view that is being rebuilt, and format 8's views are kept. The guarantees also say that "a read waits while a new owner replays a shard". Either the read should wait here too, or the manual should state the error. The read now waits, and `awaitReplay` is gone.
 
 ## Looser, because of an intended change
 

@@ -14,4 +14,7 @@
 
 **Wrongly guessed.** One core with no rivals, and with ten, did not show it. Its reads took up to 2.3 s.
 
+**It came back with format 9,** whose upgrade keeps the views, so that nothing is rebuilt. `Format8Test` met it twice on a busy machine, and a first read after a cold start with 3,000 views met it at once.
+A read now also waits until this node has finished the epochs that were closed before the cluster went live, and then for as long again, since writes have queued up meanwhile. `ReplayReadsTest` fails without that, and `Format8Test` no longer repeats its first read.
+
 **What is left.** Other rebuilds, and plain overload, still end such a read after 2 s.

@@ -190,6 +190,7 @@ public final class Gateway extends CompositeDatabase {
         scatterGather.resend();
         definitions.resend();
         writes.resend();
+        reads.resume(cluster);
         feeds.resume(cluster);
         context.inquiries.advance();
       }

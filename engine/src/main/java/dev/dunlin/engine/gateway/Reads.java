@@ -145,6 +145,12 @@ final class Reads {
   /** Whether the reads that were asked before this outage have been taken back. */
   private boolean isRecalled;
 
+  /** The first epoch after the last outage, when that ended, and when its replay last went on. */
+  private long firstLiveEpoch;
+
+  private long resumedAtMillis;
+  private long replayedAtMillis;
+
   Reads(GatewayContext gatewayContext, ScatterGather scatterGather) {
     this.gatewayContext = gatewayContext;
     this.scatterGather = scatterGather;
@@ -178,8 +184,20 @@ final class Reads {
     return waiting.stream().map(read -> read.origins);
   }
 
+  /** The cluster is live again, and its owners may have yet to replay the earlier epochs. */
+  void resume(Cluster cluster) {
+    firstLiveEpoch = cluster.openEpoch();
+    resumedAtMillis = gatewayContext.nowMillis();
+    replayedAtMillis = resumedAtMillis;
+  }
+
   /** Starts the reads whose version has come, and ends those that have waited too long. */
   void advance() {
+    Cluster cluster = gatewayContext.cluster();
+    if (cluster != null && firstLiveEpoch > 0) {
+      replayedAtMillis = gatewayContext.nowMillis();
+      firstLiveEpoch = cluster.finished() < firstLiveEpoch - 1 ? firstLiveEpoch : 0;
+    }
     if (gatewayContext.cluster() == null
         && (gatewayContext.standstill != null || gatewayContext.obstacle != null)
         && !isRecalled) {
@@ -391,7 +409,8 @@ final class Reads {
   /**
    * If the tables have reached the version, the cluster is whole and only a view is still at work,
    * as on a large correction. A query that could not take an older version then waits for it. So it
-   * does during an upgrade's rebuild, whose steps for all views at once hold up the tables too.
+   * does during an upgrade's rebuild, whose steps for all views at once hold up the tables too, and
+   * during a replay.
    */
   private boolean goesOnWaiting(Read read, Cluster cluster) {
     long waitedMillis = gatewayContext.nowMillis() - read.wantedAtMillis;
@@ -405,9 +424,16 @@ final class Reads {
             .limit(1)
             .toList();
     return (cluster.finishedFor(table) >= read.versionWanted
+            || isRecovering()
             || ViewStates.isUpgrading(cluster.rulesAfter(cluster.finished() - 1)))
         && !read.query.usesVersion()
         && waitsForWork(read);
+  }
+
+  /** The writes that have waited for a replay may take as long again. */
+  private boolean isRecovering() {
+    return firstLiveEpoch > 0
+        || gatewayContext.nowMillis() - replayedAtMillis < replayedAtMillis - resumedAtMillis;
   }
 
   /** Work on a view is no outage, so it does not count towards the wait for an answer. */

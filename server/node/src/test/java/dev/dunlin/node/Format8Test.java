@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -180,31 +179,7 @@ final class Format8Test {
         TestCluster cluster = ReleasedFolders.upgrade(directory, NODES, isInterrupted);
         Connection connection = cluster.connect(0);
         Statement sql = connection.createStatement()) {
-      awaitReplay(sql);
       scene.run(cluster, sql);
-    }
-  }
-
-  /**
-   * A node takes writes while it still replays its log, and a read fails if its tables stay behind
-   * for 2 s. How long the replay takes depends on the machine.
-   */
-  private static void awaitReplay(Statement sql) throws SQLException {
-    long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
-    String tables =
-        "SELECT schemaname || '.' || tablename FROM pg_tables"
-            + " WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'dunlin') LIMIT 1";
-    String query = "SELECT count(*) FROM " + rows(sql, tables).getFirst();
-    while (true) {
-      try {
-        sql.execute(query);
-        return;
-      } catch (SQLException failure) {
-        if (!failure.getMessage().contains("the cluster is behind")
-            || System.nanoTime() > deadline) {
-          throw failure;
-        }
-      }
     }
   }
 
