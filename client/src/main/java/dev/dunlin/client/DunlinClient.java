@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * A connection to a Dunlin cluster, for writing and subscribing. Any thread may use it, and one is
@@ -176,6 +177,15 @@ public final class DunlinClient implements AutoCloseable {
 
   public WriteCounts counts() {
     return producer.counts();
+  }
+
+  /**
+   * Tells the listener why, each time that the cluster turns a write away and the client tries it
+   * again. The listener replaces any earlier one. It runs on the write's thread, so it must be
+   * quick and must not throw.
+   */
+  public void onRefusal(Consumer<SqlException> listener) {
+    producer.onRefusal(listener);
   }
 
   /** Follows a table or view from a snapshot, which holds this client's acknowledged writes. */

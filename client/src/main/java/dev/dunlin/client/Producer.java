@@ -57,6 +57,7 @@ final class Producer {
   private final LongAdder rowsHeldBack = new LongAdder();
   private final LongAdder refusals = new LongAdder();
   private final LongAdder doubts = new LongAdder();
+  private volatile Consumer<SqlException> refusalListener = _ -> {};
   private long bytesInFlight;
 
   Producer(Nodes nodes, ClientOptions options) {
@@ -206,6 +207,10 @@ final class Producer {
 
   long lastVersion() {
     return lastVersion.get();
+  }
+
+  void onRefusal(Consumer<SqlException> listener) {
+    refusalListener = listener;
   }
 
   WriteCounts counts() {
@@ -358,6 +363,7 @@ final class Producer {
       doubts.increment();
     } else if (Retries.isRefusal(error)) {
       refusals.increment();
+      refusalListener.accept(error);
     }
   }
 }

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -177,6 +178,8 @@ class ClientFaultsTest {
   @Test
   void aWriteIsSentAgainUnderItsNameOnAnotherNode() throws Exception {
     connect(PATIENT);
+    List<SqlException> refusals = new CopyOnWriteArrayList<>();
+    client.onRefusal(refusals::add);
     CompletableFuture<Saved> write = write(1);
     Call first = calls.take();
     first.fail(SqlState.OVERLOADED);
@@ -193,6 +196,7 @@ class ClientFaultsTest {
     assertThat(second.node()).isNotSameAs(first.node());
     assertThat(fourth.node()).isNotSameAs(third.node());
     assertThat(client.counts()).isEqualTo(new WriteCounts(1, 0, 0, 1, 2));
+    assertThat(refusals).singleElement().matches(Retries::isRefusal);
   }
 
   @Test

@@ -97,11 +97,13 @@ public final class Driver {
                   sender.rowsSaved() - savedBefore,
                   end - first,
                   table.sqlName()));
+          sender.takeRefusals().forEach(log);
           reportAtNanos += REPORT_GAP.toNanos();
         }
       }
     }
     Optional<String> failure = sender.drain();
+    sender.takeRefusals().forEach(log);
     if (failure.isPresent()) {
       throw new BenchException("could not load " + table.sqlName() + ": " + failure.get());
     }

@@ -143,6 +143,7 @@ final class OpenLoop {
   Figures finish() throws InterruptedException {
     CompletableFuture<Usage> usageAtEnd = measure();
     Optional<String> failure = sender.drain();
+    sender.takeRefusals().forEach(log);
     if (failure.isEmpty()) {
       failure = audience.await(sender.lastVersion());
     }
@@ -279,6 +280,7 @@ final class OpenLoop {
               counts.saved(),
               counts.rowsHeldBack(),
               counts.refusals()));
+      sender.takeRefusals().forEach(log);
     }
     sender.failure().or(audience::failure).ifPresent(misses::add);
     // A run that is measured by the minute may still show how it recovers.

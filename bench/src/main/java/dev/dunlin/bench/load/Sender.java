@@ -56,6 +56,7 @@ public final class Sender implements AutoCloseable {
   private final AtomicLong rowsSent = new AtomicLong();
   private final AtomicLong lastVersion = new AtomicLong();
   private final Histogram delays = new SynchronizedHistogram(3);
+  private final Refusals refusals = new Refusals();
   private volatile @Nullable String failure;
 
   /**
@@ -72,7 +73,7 @@ public final class Sender implements AutoCloseable {
     for (Table table : Table.values()) {
       tables.put(table, describe.apply(table.sqlName()));
     }
-    client = DunlinClient.connect(addresses, OPTIONS);
+    client = connect(addresses, OPTIONS);
     watchdog.start();
   }
 
@@ -84,9 +85,7 @@ public final class Sender implements AutoCloseable {
             .distinct()
             .toList();
     writers.put(
-        number,
-        new Writer(
-            DunlinClient.connect(own, OPTIONS.withLearnsMembers(false).withPrefersFirst(true))));
+        number, new Writer(connect(own, OPTIONS.withLearnsMembers(false).withPrefersFirst(true))));
   }
 
   /** Blocks while too much is in flight. {@code whenSaved} is not called if the write fails. */
@@ -163,6 +162,11 @@ public final class Sender implements AutoCloseable {
                     a.doubts() + b.doubts()));
   }
 
+  /** Why attempts were refused since the last call, a line for each reason. */
+  List<String> takeRefusals() {
+    return refusals.takeLines();
+  }
+
   Optional<String> failure() {
     return Optional.ofNullable(failure);
   }
@@ -172,6 +176,12 @@ public final class Sender implements AutoCloseable {
     watchdog.interrupt();
     writers.values().forEach(Writer::close);
     client.abort();
+  }
+
+  private DunlinClient connect(List<String> addresses, ClientOptions options) {
+    DunlinClient connected = DunlinClient.connect(addresses, options);
+    connected.onRefusal(refusals::add);
+    return connected;
   }
 
   /** {@code whenSaved} hears of this and {@code failures} earlier attempts as one write. */
