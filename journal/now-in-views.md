@@ -72,7 +72,7 @@ Three node processes on four cores of a busy machine, which also compiled meanwh
 |---|---|
 | The benchmark's 300 rules, and the full load | The rules [ran at 20,000 events/s](as-of-joins.md#what-it-costs), and not under the full load. Each row reaches a rule three times: as it comes, and as a pair when it crosses, of which the filter drops half. Rules of one interval share their test, and so the index of conditions |
 | Rules whose other conditions differ do not share an index | Those conditions come first, which keeps a selective rule small. Lift them above the test when several rules read one table, as `JoinSharing` does for joins |
-| A row stays in the index after its last crossing | Its retraction must find nothing to cancel, so drop it by the logged time alone, with `RowSet.discardBefore`. A later view with a longer interval then needs its own index |
+| A row stays in the index after its last crossing | No longer, [if the view needs its rows to be recent](true-size.md#views-bounded-by-now) |
 | `FILTER` over a `WHERE` on the same value stores the rows twice | Merge the two steps in `TimeTests` |
 | A test that floods has its view built again, though the rows could cross over several versions | That needs partial versions, as a large write has |
 | A time that most clocks once put far ahead stays | A restore is the only way back. An order could reset the clock while no view reads it |

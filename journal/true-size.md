@@ -55,7 +55,18 @@ Expiry's passes do not use it. They keep whole rows in their encoded form, so th
 
 A scan for each build would read the table twenty times for twenty new views. So builds share one, and only those that want under 1/32 of its rows go ahead.
 
-A view that is bounded by `now()` still takes all rows. Its store by time is shared with views of other intervals, and a lower bound in its feed would end that sharing. The bound would also have to fall when the time is started anew.
+## Views bounded by `now()`
+
+Such a view used to copy every row of its table into its index by time, and keep it there. Only the last option was built.
+
+| option | |
+|---|---|
+| Put a constant bound in the view's feed when it is planned | The plan would depend on the clock, which a replay does not have. The index would still grow until the retention |
+| Share any longer index, and read only its recent runs | We wrote this first. A backfilled index is written in the order of hashes, so each of its runs has all times: the build read 9.0 MB, where a whole scan of the table read 4.2 |
+| **An index has a span, and forgets what is older** | The plan depends on the query alone. Spans are powers of four, so rules of 1 and 15 minutes share an index, and one of an hour has another |
+
+The test drops the rows that fail the view's condition itself. Otherwise a join could store them with their result, and the retraction of a forgotten row would never reach it.
+We also wrote a halt for a time that falls under an index. No test could reach it, since the time starts anew only once all such views are suspended, those in a build included.
 
 ## A backlog of expiry
 

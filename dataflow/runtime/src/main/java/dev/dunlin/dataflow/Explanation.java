@@ -119,7 +119,11 @@ final class Explanation {
                       .collect(Collectors.joining(", ")),
                   aggregate.keyTypes().size());
       case Step.Partitioned rows -> StepText.of(rows.rel());
-      case Step.TimeIndex _ -> "Index by time";
+      case Step.TimeIndex index ->
+          index.forgets()
+              ? "Index by time, of the last %d seconds"
+                  .formatted(index.spanMicros() / Step.TimeIndex.BUCKET_MICROS)
+              : "Index by time";
       case Step.TimeTest test -> StepText.timeTests(test.tests());
       case Step.Materialize _ -> "Keep";
       case Step.HavingPrefilter _ -> "Threshold";

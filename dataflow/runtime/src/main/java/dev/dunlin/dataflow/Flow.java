@@ -526,8 +526,8 @@ final class Flow implements ShardFlow {
     }
     pass.begin(sections);
     if (ticks) {
-      operators.timeTests.values().stream()
-          .filter(test -> test.node.operator().stage() == stage)
+      operators.timed.values().stream()
+          .filter(each -> each.node.operator().stage() == stage)
           .forEach(pass::tick);
     }
     return pass;

@@ -104,11 +104,8 @@ interface OperatorInstance {
       case Step.Partitioned step when step.rel() instanceof Rel.Repeat ->
           new RepeatInstance(operator, shard);
       case Step.TimeTest test -> new TimeTestInstance(test, shard);
-      case Step.Aggregate _,
-          Step.Partitioned _,
-          Step.Materialize _,
-          Step.HavingPrefilter _,
-          Step.TimeIndex _ ->
+      case Step.TimeIndex _ -> new TimeIndexInstance(operator, shard);
+      case Step.Aggregate _, Step.Partitioned _, Step.Materialize _, Step.HavingPrefilter _ ->
           new StatefulInstance(operator, shard);
     };
   }

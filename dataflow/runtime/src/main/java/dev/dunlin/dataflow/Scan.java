@@ -87,13 +87,13 @@ public record Scan(
     if (isShared && taps.size() > 1 && taps.size() <= SEPARABLE_FEEDS_MAX) {
       for (Tap tap : taps) {
         if (mayGoAhead(tap, shared, plan)) {
-          separable.put(tap.edge().number(), ScanDemand.of(List.of(tap.edge())).condition());
+          separable.put(tap.edge().number(), ScanDemand.of(List.of(tap.edge()), plan).condition());
         }
       }
     }
     return new OfTable(
         table.scan().relation(),
-        ScanDemand.of(feeds),
+        ScanDemand.of(feeds, plan),
         numbers.stream()
             .mapToLong(number -> number)
             .reduce(Hashing.combine(0, isShared ? 1 : 2), Hashing::combine),

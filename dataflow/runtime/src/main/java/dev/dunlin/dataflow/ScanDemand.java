@@ -2,10 +2,12 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.CompiledExpression;
+import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
 import dev.dunlin.expr.OpenEnded;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Rels;
 import java.util.ArrayList;
@@ -17,14 +19,20 @@ import java.util.List;
  * scan may give more rows. It may give NULL in the other columns.
  *
  * @param columns those that the reader looks at. Not to be changed
- * @param condition no row matters unless it makes this true. It is cheap, and cannot fail
+ * @param condition no row matters unless it makes this true. It is cheap, and cannot fail. That of
+ *     a build may read the time, and then lets fewer rows pass as that rises
+ * @param micros the time for that
  */
-public record ScanDemand(BitSet columns, Expr condition) {
+public record ScanDemand(BitSet columns, Expr condition, long micros) {
   /**
    * More feeds than this keep most rows between them. Their rows would also seem to multiply, to a
    * meter that sees only those that have passed.
    */
   public static final int FILTERED_FEEDS_MAX = 16;
+
+  public ScanDemand(BitSet columns, Expr condition) {
+    this(columns, condition, 0);
+  }
 
   /** Of a plan whose steps each have one input, over the columns of its scan. */
   public static ScanDemand of(Rel fragment) {
@@ -54,18 +62,13 @@ public record ScanDemand(BitSet columns, Expr condition) {
   }
 
   /** Of some feeds from a table's operator, over the table's stored columns. */
-  static ScanDemand of(List<Edge> feeds) {
+  static ScanDemand of(List<Edge> feeds, SharedPlan plan) {
     BitSet read = new BitSet();
     feeds.forEach(feed -> feed.addInputsTo(read));
     if (feeds.size() > FILTERED_FEEDS_MAX) {
       return new ScanDemand(read, Ops.TRUE);
     }
-    List<Expr> ways =
-        feeds.stream()
-            .map(feed -> feed.conditions().stream().map(CompiledExpression::expression).toList())
-            .map(ScanDemand::safePart)
-            .distinct()
-            .toList();
+    List<Expr> ways = feeds.stream().map(feed -> conditionOf(feed, plan)).distinct().toList();
     if (ways.size() == 1) {
       return new ScanDemand(read, ways.getFirst());
     }
@@ -83,10 +86,29 @@ public record ScanDemand(BitSet columns, Expr condition) {
     return new ScanDemand(columns, Ops.TRUE);
   }
 
+  /** The same demand at another time. */
+  public ScanDemand at(long otherMicros) {
+    return new ScanDemand(columns, condition, otherMicros);
+  }
+
+  /** Its condition, with a constant for the time. */
+  public Expr fixedCondition() {
+    return TimeBounds.at(micros, condition);
+  }
+
   /** Whether a scan for this demand surely gives all that another wants. */
   public boolean covers(ScanDemand other) {
     return other.columns.stream().allMatch(columns::get)
+        && micros <= other.micros
         && (condition.equals(Ops.TRUE) || waysOf(condition).containsAll(waysOf(other.condition)));
+  }
+
+  private static Expr conditionOf(Edge feed, SharedPlan plan) {
+    Expr own = safePart(feed.conditions().stream().map(CompiledExpression::expression).toList());
+    return plan.nodes().get(feed.target()).operator().step() instanceof Step.TimeIndex index
+        ? Ops.and(
+            Step.concat(Ops.conjuncts(own), TimeIndexInstance.conditionOf(index).stream().toList()))
+        : own;
   }
 
   private static List<Expr> waysOf(Expr condition) {

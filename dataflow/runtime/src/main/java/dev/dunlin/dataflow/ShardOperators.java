@@ -24,7 +24,9 @@ final class ShardOperators {
   final CpuAccounts cpu = new CpuAccounts(this);
   final Halts halts = new Halts();
   final Map<RelationId, Running> tables = new TreeMap<>();
-  final Map<Integer, Running> timeTests = new TreeMap<>();
+
+  /** The indexes by time, and their tests. */
+  final Map<Integer, Running> timed = new TreeMap<>();
 
   private final ShardFlow.Shard shard;
   private final IntObjectHashMap<Running> operators = new IntObjectHashMap<>();
@@ -154,8 +156,8 @@ final class ShardOperators {
     update(operator, node);
     if (node.operator().step() instanceof Step.Table table) {
       tables.put(table.scan().relation(), operator);
-    } else if (node.operator().step() instanceof Step.TimeTest) {
-      timeTests.put(operator.number, operator);
+    } else if (node.operator().step() instanceof Step.TimeTest || operator.isTimeIndex) {
+      timed.put(operator.number, operator);
     }
   }
 
@@ -168,7 +170,7 @@ final class ShardOperators {
     removed.close(epoch);
     plan.lifetimes().forget(operator.number());
     halts.remove(operator.number());
-    timeTests.remove(operator.number());
+    timed.remove(operator.number());
     if (operator.step() instanceof Step.Table table) {
       tables.remove(table.scan().relation());
     }

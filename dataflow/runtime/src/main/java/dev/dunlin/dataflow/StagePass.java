@@ -216,17 +216,28 @@ final class StagePass {
     meter.countInput(operator, rows);
     operator.cursor = epoch.plan.fills().cursorOf(operator.number);
     operator.inputEpoch = epoch.number;
+    if (operator.isTimeIndex) {
+      ((TimeIndexInstance) operator.operatorInstance).enter(epoch);
+    }
     operator.operatorInstance.add(part, rows);
     operator.rowCount += rows.size();
     workRows += rows.size();
     enqueue(operator);
   }
 
-  /** Has a test give the rows whose results change with this epoch's time. */
-  void tick(Running test) {
-    if (!halts.has(test.number)) {
-      enqueue(test);
-      ((TimeTestInstance) test.operatorInstance).tick(epoch.number);
+  /**
+   * The time moves in this epoch. A test gives the rows whose results change with that, and an
+   * index forgets its oldest.
+   */
+  void tick(Running operator) {
+    if (halts.has(operator.number)) {
+      return;
+    }
+    if (operator.operatorInstance instanceof TimeIndexInstance index) {
+      index.tick(epoch);
+    } else {
+      enqueue(operator);
+      ((TimeTestInstance) operator.operatorInstance).tick(epoch.number);
     }
   }
 
@@ -304,7 +315,9 @@ final class StagePass {
                     Step.concat(slice.gaining(), slice.losing()),
                     counted(out)));
       } else if (operator.operatorInstance instanceof OperatorInstance.Table table) {
-        ScanDemand demand = ScanDemand.of(Step.concat(slice.gaining(), slice.losing()));
+        ScanDemand demand =
+            ScanDemand.of(Step.concat(slice.gaining(), slice.losing()), epoch.plan)
+                .at(epoch.micros);
         var _ =
             own(() -> {
               table.snapshot(epoch.number, slice.arc(), demand, counted(out));

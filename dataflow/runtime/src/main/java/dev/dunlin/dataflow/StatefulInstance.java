@@ -399,7 +399,7 @@ class StatefulInstance implements OperatorInstance {
     };
   }
 
-  private RowSet store(int part) {
+  final RowSet store(int part) {
     RowSet rows = stores.get(part);
     if (rows == null) {
       long store = StoreNumbers.inTree(operator.number(), part);

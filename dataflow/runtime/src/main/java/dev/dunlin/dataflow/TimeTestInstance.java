@@ -2,7 +2,10 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Marks;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.FilterProject;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -33,11 +37,24 @@ import java.util.function.Consumer;
  */
 final class TimeTestInstance implements OperatorInstance {
   /** The tests with their bounds as they are at one time. */
-  private record Tests(long micros, Projection results) {
+  private record Tests(long micros, Projection results, OptionalInt gate) {
+    /** The rows that pass the gate, with the results. */
     Batch apply(Batch rows) {
-      return rows.withColumns(Lists.concat(rows.columns(), results.apply(rows).columns()));
+      List<Column> outcomes = results.apply(rows).columns();
+      Batch all = rows.withColumns(Lists.concat(rows.columns(), outcomes));
+      if (gate.isEmpty()) {
+        return all;
+      }
+      LongColumn passes = (LongColumn) outcomes.get(gate.getAsInt());
+      return all.where(row ->
+          passes.mark(row) == Marks.VALUE
+              ? passes.values()[row] != 0
+              : passes.mark(row) != Marks.NULL);
     }
   }
+
+  /** Where a store has the rows whose buckets are errors, or NULL. */
+  private static final TimeRange ERRORS = new TimeRange(Long.MIN_VALUE, Long.MIN_VALUE);
 
   private final Step.TimeTest step;
   private final ShardFlow.Shard shard;
@@ -93,7 +110,23 @@ final class TimeTestInstance implements OperatorInstance {
 
   @Override
   public void snapshot(long epoch, Arc arc, Consumer<Batch> rows) {
-    indexBefore(epoch).scan(arc, stored -> rows.accept(before.apply(stored)));
+    Consumer<Batch> tested = stored -> rows.accept(before.apply(stored));
+    Snapshot index = indexBefore(epoch);
+    if (step.gate().isPresent()
+        && bucketOf(step.tests().get(step.gate().getAsInt()), before)
+            instanceof Expr.Literal(Type _, Long first)
+        && first > ERRORS.latest()) {
+      index.within(ERRORS).scan(arc, tested);
+      index.within(TimeRange.since(first)).scan(arc, tested);
+    } else {
+      index.scan(arc, tested);
+    }
+  }
+
+  /** The bucket in which a test's bound lies, as a literal unless it fails. */
+  private Expr bucketOf(Expr test, Tests at) {
+    return TimeBounds.at(
+        at.micros(), TimeBounds.bucket(Rel.Timed.boundOf(test), step.bucketWidth()));
   }
 
   private Snapshot indexBefore(long epoch) {
@@ -112,9 +145,8 @@ final class TimeTestInstance implements OperatorInstance {
       if (TimeBounds.at(before.micros(), bound).equals(TimeBounds.at(now.micros(), bound))) {
         continue;
       }
-      Expr bucket = TimeBounds.bucket(bound, step.bucketWidth());
-      if (!(TimeBounds.at(before.micros(), bucket) instanceof Expr.Literal(Type _, Long first))
-          || !(TimeBounds.at(now.micros(), bucket) instanceof Expr.Literal(Type _, Long last))) {
+      if (!(bucketOf(test, before) instanceof Expr.Literal(Type _, Long first))
+          || !(bucketOf(test, now) instanceof Expr.Literal(Type _, Long last))) {
         // A bound that is NULL or an error decides the result of every row.
         return List.of(TimeRange.ALL);
       }
@@ -144,7 +176,7 @@ final class TimeTestInstance implements OperatorInstance {
   private Tests compile(long micros) {
     return new Tests(
         micros,
-        Projection.compile(
-            step.tests().stream().map(test -> TimeBounds.at(micros, test)).toList()));
+        Projection.compile(step.tests().stream().map(test -> TimeBounds.at(micros, test)).toList()),
+        step.gate());
   }
 }

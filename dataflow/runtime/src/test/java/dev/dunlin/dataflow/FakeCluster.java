@@ -386,7 +386,7 @@ final class FakeCluster {
                       ? all.column(place)
                       : Batch.nulls(List.of(type), all.size()).getFirst());
             }
-            out.accept(Evaluator.compile(demand.condition()).filter(all.withColumns(columns)));
+            out.accept(Evaluator.compile(demand.fixedCondition()).filter(all.withColumns(columns)));
           };
       assertThat(at).isGreaterThan(finished);
       List<Batch> changes =

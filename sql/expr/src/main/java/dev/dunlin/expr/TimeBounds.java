@@ -1,8 +1,12 @@
 package dev.dunlin.expr;
 
+import dev.dunlin.core.Interval;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.function.PlanFunctions;
+import dev.dunlin.expr.function.ZonedFunctions;
+import dev.dunlin.expr.value.DateField;
 import dev.dunlin.expr.value.Floats;
+import dev.dunlin.expr.value.Timestamps;
 import dev.dunlin.expr.value.Types;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -21,6 +25,8 @@ public final class TimeBounds {
 
   private static final Set<Type.Kind> TIMES =
       Set.of(Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ, Type.Kind.DATE);
+
+  private static final double MONTH_DAYS_MAX = 31;
 
   private TimeBounds() {}
 
@@ -67,6 +73,59 @@ public final class TimeBounds {
     return !isOfTimes(bound)
         || !(at(0, bound) instanceof Expr.Literal)
         || !(at(LATEST_MICROS, bound) instanceof Expr.Literal);
+  }
+
+  /**
+   * A length by which a bound is never further behind the time. It is infinite unless the bound
+   * only shifts, truncates and converts that time.
+   */
+  public static double lagMicrosMax(Expr bound) {
+    if (bound instanceof Expr.VersionTime) {
+      return 0;
+    }
+    if (!(bound instanceof Expr.Call call) || !isTime(call.type())) {
+      return Double.POSITIVE_INFINITY;
+    }
+    List<Expr> varying =
+        call.arguments().stream().filter(each -> !(each instanceof Expr.Literal)).toList();
+    return varying.size() == 1
+        ? lagMicrosMax(varying.getFirst()) + ownLagMicrosMax(call)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** No zone is a day from UTC, or moves its clocks by more. */
+  private static double ownLagMicrosMax(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    double rounding = call.type().kind() == Type.Kind.DATE ? Timestamps.DAY : Timestamps.SECOND;
+    return switch (call.function()) {
+      case Ops.CAST -> rounding;
+      case ZonedFunctions.CAST -> rounding + Timestamps.DAY;
+      case "+", "-" -> lengthMax(arguments.getLast(), 0);
+      case ZonedFunctions.ADD -> lengthMax(arguments.get(1), Timestamps.DAY);
+      case "date_trunc" -> unitMax(arguments.getFirst());
+      case ZonedFunctions.TRUNCATE -> unitMax(arguments.getFirst()) + Timestamps.DAY;
+      default -> Double.POSITIVE_INFINITY;
+    };
+  }
+
+  /** Days and months may be off by {@code clockChangeMicros}, if they are those of a zone. */
+  private static double lengthMax(Expr span, long clockChangeMicros) {
+    if (!(span instanceof Expr.Literal(Type _, Interval length))) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double days =
+        MONTH_DAYS_MAX * Math.abs((double) length.months()) + Math.abs((double) length.days());
+    return days * Timestamps.DAY
+        + Math.abs((double) length.micros())
+        + (days > 0 ? (double) clockChangeMicros : 0);
+  }
+
+  private static double unitMax(Expr name) {
+    DateField unit =
+        name instanceof Expr.Literal(Type _, String text) ? DateField.find(text) : null;
+    return unit == null
+        ? Double.POSITIVE_INFINITY
+        : (double) unit.micros() + MONTH_DAYS_MAX * unit.months() * Timestamps.DAY;
   }
 
   public static boolean isTime(Type type) {

@@ -49,6 +49,19 @@ class LargeHistoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"TIMESTAMPTZ", "TIMESTAMP"})
+  void aViewOfTheLastMinutesReadsLittle(String type) {
+    create("at " + type + ", seen TIMESTAMPTZ");
+    load(0, ROWS);
+    console.scheduler.runFor(10 * Payments.SECOND);
+    long whole = bytesFor("SELECT id FROM events WHERE memo = ''", 0);
+    String recent = "SELECT id FROM events WHERE at > now() - INTERVAL '10 minutes'";
+
+    assertThat(bytesToBuild("ten", recent)).isLessThan(whole / 4);
+    assertThat(shop.count("SELECT * FROM ten")).isBetween(400, 600);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"events", "kept"})
   void aLongReadFinishesAndHoldsBackNoWrite(String relation) {
     create("at TIMESTAMPTZ, seen TIMESTAMPTZ");
@@ -212,6 +225,12 @@ class LargeHistoryTest {
   private long bytesFor(String query, int rowCount) {
     long before = sum(NodeProcess::workerReadBytes);
     assertThat(shop.count(query)).isEqualTo(rowCount);
+    return sum(NodeProcess::workerReadBytes) - before;
+  }
+
+  private long bytesToBuild(String view, String query) {
+    long before = sum(NodeProcess::workerReadBytes);
+    shop.view(view, query);
     return sum(NodeProcess::workerReadBytes) - before;
   }
 

@@ -61,6 +61,8 @@ class TimedViewsTest {
       """
       SELECT card, count(*), sum(amount) FROM pay WHERE at > now() - # GROUP BY card HAVING count(*) >= 2
       SELECT id FROM pay WHERE now() - # >= at AND amount > 20
+      SELECT id FROM pay WHERE shown BETWEEN localtimestamp - # AND localtimestamp AND 100 / (amount + 1) > 2
+      SELECT id FROM pay WHERE at + # >= date_trunc('hour', now()) AND shown > now() - #
       SELECT id FROM pay WHERE at + # < current_timestamp OR card = 1 OR shown > now() - #
       SELECT id, at BETWEEN now() - # AND now() AS recent FROM pay
       SELECT id FROM pay WHERE NOT (at > now() - #) AND at <> date_trunc('hour', now())
@@ -147,15 +149,46 @@ class TimedViewsTest {
   }
 
   @Test
-  void viewsThatDifferInTheirIntervalShareOneIndex() {
+  void viewsOfSimilarIntervalsShareOneIndex() {
     defineRecent("short", "1 minute");
-    defineRecent("long", "1 hour");
+    defineRecent("longer", "15 minutes");
+    defineRecent("longest", "1 hour");
 
-    assertThat(database.explain(database.catalog().find("long").orElseThrow().id()))
-        .filteredOn(line -> line.contains("Index by time"))
-        .singleElement()
-        .asString()
-        .contains("shared by 2");
+    assertThat(indexOf("longer")).contains("1024 seconds", "shared by 2");
+    assertThat(indexOf("longest")).contains("4096 seconds").doesNotContain("shared by");
+  }
+
+  @Test
+  void anIndexForgetsOldRowsButNoErrors() {
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY, at TEXT)");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW recent AS SELECT k FROM t WHERE at::TIMESTAMPTZ > now() - INTERVAL '1 minute'");
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW aged AS SELECT k FROM t WHERE k >= 0 AND at::TIMESTAMPTZ < now() - INTERVAL '1 year'");
+    write("INSERT INTO t VALUES (-1, 'soon')");
+    for (int hour = 0; hour < 24; hour++) {
+      write(
+          IntStream.range(200 * hour, 200 * (hour + 1))
+              .mapToObj(k -> "(%d, '%s')".formatted(k, now()))
+              .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+      console.scheduler.runFor(3 * SECOND);
+      setCalendars(now().plus(Duration.ofHours(1)));
+      console.scheduler.runFor(3 * SECOND);
+    }
+    assertThat(diskBytesOfIndex("recent")).isLessThan(diskBytesOfIndex("aged") / 2);
+
+    console.define(
+        database,
+        "CREATE MATERIALIZED VIEW later AS SELECT k FROM t WHERE at::TIMESTAMPTZ > now() - INTERVAL '2 minutes'");
+    assertThat(indexOf("later")).contains("shared by 2");
+    assertThat(console.outcome(console.startRead(database, "TABLE later", 0))).startsWith("22");
+    write(
+        "INSERT INTO t VALUES (-1, '%s'), (0, '%<s') ON CONFLICT (k) DO UPDATE SET at = excluded.at"
+            .formatted(now()));
+    assertThat(console.countRows(database, "TABLE recent")).isEqualTo(2);
+    assertThat(console.countRows(database, "TABLE later")).isEqualTo(2);
   }
 
   @Test
@@ -273,6 +306,17 @@ class TimedViewsTest {
         database,
         "CREATE MATERIALIZED VIEW %s AS SELECT k FROM t WHERE at > now() - INTERVAL '%s'"
             .formatted(view, span));
+  }
+
+  private String indexOf(String view) {
+    return database.explain(database.catalog().find(view).orElseThrow().id()).stream()
+        .filter(line -> line.contains("Index by time"))
+        .collect(Collectors.joining());
+  }
+
+  private long diskBytesOfIndex(String view) {
+    int operator = Integer.parseInt(indexOf(view).replaceAll(".*operator ([0-9]+).*", "$1"));
+    return requireNonNull(console.await(database.workings()).operators().get(operator)).diskBytes();
   }
 
   private void write(String sql) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -123,7 +124,8 @@ public final class Normaliser {
           List.of(operators.share(new Step.Constants(values)).filter(conditions));
       case Rel.Project project -> FilterProject.filter(project(project, demand), conditions);
       case Rel.Aggregate aggregate -> List.of(aggregate(aggregate, conditions));
-      case Rel.Timed timed -> List.of(timed(timed).filter(conditions));
+      case Rel.Timed timed ->
+          List.of(timed(timed, Step.concat(conditions, demand.conditions())).filter(conditions));
       case Rel.Partitioned step -> List.of(partitioned(step).filter(conditions));
       case Rel.Union union ->
           FilterProject.filter(
@@ -224,20 +226,25 @@ public final class Normaliser {
         groups -> groups.project(asWritten).filter(having));
   }
 
-  /** The index does not depend on the bounds, so views that differ only in those share it. */
-  private FilterProject timed(Rel.Timed timed) {
+  /** The index depends on the bounds only by its span, so views of similar intervals share it. */
+  private FilterProject timed(Rel.Timed timed, List<Expr> conditions) {
     List<Expr> own = timed.partition();
     List<Expr> lead = List.of(TimeBounds.bucket(timed.value(), timed.bucketWidth()), timed.value());
     List<Expr> stored = Step.concat(lead, own).stream().distinct().toList();
+    OptionalInt gate =
+        planVersion < TimeGates.SINCE_PLAN_VERSION
+            ? OptionalInt.empty()
+            : TimeGates.of(timed, conditions);
+    List<FilterProject> input = FilterProject.project(filterProjects(timed.input()), stored);
     FilterProject index =
-        operators.share(
-            new Step.TimeIndex(FilterProject.project(filterProjects(timed.input()), stored)));
+        operators.share(new Step.TimeIndex(input, TimeGates.spanFor(timed, gate)));
     List<Expr> tests = new ArrayList<>();
     for (Expr test : timed.tests()) {
       List<Expr> sides = List.of(index.columns().get(1), Rel.Timed.boundOf(test));
       tests.add(new Expr.Call(((Expr.Call) test).function(), sides, test.type()));
     }
-    FilterProject rows = operators.share(new Step.TimeTest(index, tests, timed.bucketWidth()));
+    FilterProject rows =
+        operators.share(new Step.TimeTest(index, tests, timed.bucketWidth(), gate));
     return FilterProject.of(
         rows.source(),
         Step.concat(

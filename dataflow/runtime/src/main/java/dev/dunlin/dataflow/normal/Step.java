@@ -6,6 +6,7 @@ import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Rel;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** What an operator computes. Steps are values, and views whose steps are equal share one state. */
@@ -174,16 +175,31 @@ public sealed interface Step {
    * are placed by all their columns, so the rows of one second spread over all shards.
    *
    * @param input the bucket of a value, that value, and the other columns
+   * @param spanMicros it forgets the rows whose value is further behind the time than this, or
+   *     NULL. All its tests have a gate that those rows fail
    */
-  record TimeIndex(List<FilterProject> input) implements Step {}
+  record TimeIndex(List<FilterProject> input, long spanMicros) implements Step {
+    /** As a span: it keeps every row. */
+    public static final long FOR_EVER = Long.MAX_VALUE;
+
+    /** One that forgets has values in microseconds, and a bucket for each second. */
+    public static final long BUCKET_MICROS = 1_000_000;
+
+    public boolean forgets() {
+      return spanMicros != FOR_EVER;
+    }
+  }
 
   /**
    * Gives the rows of a {@link TimeIndex}, each with the results of some tests as in {@link
    * Rel.Timed}. It stores nothing, and runs in the stage of its index.
    *
    * @param index all rows and columns of that operator
+   * @param gate the place of a test that only values from its bound on can pass. A row is not given
+   *     while that test is false or NULL
    */
-  record TimeTest(FilterProject index, List<Expr> tests, long bucketWidth) implements Step {}
+  record TimeTest(FilterProject index, List<Expr> tests, long bucketWidth, OptionalInt gate)
+      implements Step {}
 
   /**
    * Stores its input and passes it on. Each row lives where the hash of its first {@code keyCount}

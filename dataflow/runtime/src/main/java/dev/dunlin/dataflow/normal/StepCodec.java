@@ -9,6 +9,7 @@ import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.RelCodec;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** The saved form of steps and their parts. */
 public final class StepCodec {
@@ -22,6 +23,8 @@ public final class StepCodec {
   private static final byte JOIN = 16;
   private static final byte TIME_INDEX = 17;
   private static final byte TIME_TEST = 18;
+  private static final byte FORGETTING_TIME_INDEX = 19;
+  private static final byte GATED_TIME_TEST = 20;
   private static final byte WINDOWED_AGGREGATE = 111;
   private static final byte WINDOWED_RANK = 112;
 
@@ -58,11 +61,16 @@ public final class StepCodec {
       case Step.Partitioned rows ->
           RelCodec.write(
               rows.rel(), out.writeByte(PARTITIONED).writeList(rows.input(), StepCodec::writeArm));
+      case Step.TimeIndex index when index.forgets() ->
+          out.writeByte(FORGETTING_TIME_INDEX)
+              .writeList(index.input(), StepCodec::writeArm)
+              .writeLong(index.spanMicros());
       case Step.TimeIndex index ->
           out.writeByte(TIME_INDEX).writeList(index.input(), StepCodec::writeArm);
       case Step.TimeTest test -> {
-        writeArm(test.index(), out.writeByte(TIME_TEST));
+        writeArm(test.index(), out.writeByte(test.gate().isEmpty() ? TIME_TEST : GATED_TIME_TEST));
         out.writeList(test.tests(), ExprCodec::write).writeLong(test.bucketWidth());
+        test.gate().ifPresent(out::writeInt);
       }
       case Step.Materialize materialize ->
           out.writeByte(KEEP)
@@ -104,8 +112,16 @@ public final class StepCodec {
           new Step.Partitioned(
               in.readList(StepCodec::readArm),
               ((Rel.Rank) RelCodec.read(in)).withWindows(in.readList(GroupWindow::read)));
-      case TIME_INDEX -> new Step.TimeIndex(in.readList(StepCodec::readArm));
-      case TIME_TEST -> new Step.TimeTest(readArm(in), in.readList(ExprCodec::read), in.readLong());
+      case TIME_INDEX, FORGETTING_TIME_INDEX ->
+          new Step.TimeIndex(
+              in.readList(StepCodec::readArm),
+              tag == TIME_INDEX ? Step.TimeIndex.FOR_EVER : in.readLong());
+      case TIME_TEST, GATED_TIME_TEST ->
+          new Step.TimeTest(
+              readArm(in),
+              in.readList(ExprCodec::read),
+              in.readLong(),
+              tag == TIME_TEST ? OptionalInt.empty() : OptionalInt.of(in.readInt()));
       case KEEP -> new Step.Materialize(in.readList(StepCodec::readArm), in.readInt());
       case THRESHOLD ->
           new Step.HavingPrefilter(

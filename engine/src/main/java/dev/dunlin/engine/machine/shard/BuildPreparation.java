@@ -37,9 +37,9 @@ final class BuildPreparation {
     return reports;
   }
 
-  /** To be called as each epoch closes, with its plan. */
+  /** To be called as each epoch closes, with its plan and its time. */
   @SuppressWarnings("ReferenceEquality") // A plan is the same object until it changes.
-  void follow(Plan ofEpoch, long epoch, long finished) {
+  void follow(Plan ofEpoch, long epoch, long micros, long finished) {
     if (ofEpoch != plan) {
       plan = ofEpoch;
       // A join that multiplies takes far smaller steps than are worth reading ahead for.
@@ -60,6 +60,7 @@ final class BuildPreparation {
                             && table.isWorthReadingAhead())
                     .toList(),
                 epoch,
+                micros,
                 finished,
                 roomBytes));
     advance();

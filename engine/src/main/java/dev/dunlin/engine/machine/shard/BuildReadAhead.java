@@ -9,6 +9,7 @@ import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.expr.Evaluator;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.operators.rewrite.Renumbering;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.Cutoff;
@@ -87,6 +88,10 @@ final class BuildReadAhead {
   private final Deque<Change> changes = new ArrayDeque<>();
   private @Nullable Scan scan;
   private long lastEpoch;
+
+  /** The time of views in the last closed epoch. */
+  private long micros;
+
   private long changeCount;
   private long bytes;
   private long bytesMax;
@@ -110,7 +115,8 @@ final class BuildReadAhead {
    * Takes the table's scan in the plan of an epoch that has just closed. That epoch's own step is
    * still to be applied.
    */
-  void follow(Optional<Scan> now, long epoch, long finished, long roomBytes) {
+  void follow(Optional<Scan> now, long epoch, long timeMicros, long finished, long roomBytes) {
+    micros = timeMicros;
     lastEpoch = Math.max(lastEpoch, epoch);
     bytesMax = roomBytes;
     Scan next = now.orElse(null);
@@ -118,7 +124,7 @@ final class BuildReadAhead {
       if (scan == null || scan.operator() != next.operator()) {
         clear();
       }
-      ScanDemand demand = next.ofTable().orElseThrow().demand();
+      ScanDemand demand = next.ofTable().orElseThrow().demand().at(micros);
       while (!slices.isEmpty()
           && slices.getLast().arc.to() > next.cursor()
           && slices.stream()
@@ -221,7 +227,7 @@ final class BuildReadAhead {
     }
     Arc arc =
         new Arc(from, Math.min(wanted.end(), from + (long) Math.clamp(nextLength, 1, Arc.TURN)));
-    ScanDemand demand = wanted.ofTable().orElseThrow().demand();
+    ScanDemand demand = wanted.ofTable().orElseThrow().demand().at(micros);
     BitSet kept = demand.columns().get(0, table.fields().size());
     table.primaryKey().forEach(kept::set);
     table.options().retention().ifPresent(retention -> kept.set(retention.column()));
@@ -238,10 +244,10 @@ final class BuildReadAhead {
       List<Batch> rows = new ArrayList<>();
       int stepCount =
           pinned.readAndClose(
-              new ScanDemand(kept, demand.condition()),
+              new ScanDemand(kept, demand.fixedCondition()),
               arc,
               some -> rows.add(some.withColumns(some.columns(slice.columns))));
-      Map<Integer, Long> matches = countMatches(separable, rows, slice.columns);
+      Map<Integer, Long> matches = countMatches(separable, rows, slice);
       return () -> take(slice, rows, stepCount, matches, tagOf(wanted));
     });
   }
@@ -324,14 +330,16 @@ final class BuildReadAhead {
   }
 
   private Map<Integer, Long> countMatches(
-      Map<Integer, Expr> conditions, List<Batch> rows, List<Integer> columns) {
+      Map<Integer, Expr> conditions, List<Batch> rows, Slice slice) {
+    List<Integer> columns = slice.columns;
     Map<Integer, Long> counts = new TreeMap<>();
     conditions.forEach((feed, condition) -> {
       // A feed may still read a prepared column that has been rolled back.
       Evaluator test =
           Evaluator.compile(
               condition.inputs().stream().allMatch(columns::contains)
-                  ? Renumbering.map(condition, columns::indexOf)
+                  ? Renumbering.map(
+                      TimeBounds.at(slice.demand.micros(), condition), columns::indexOf)
                   : Ops.TRUE);
       counts.put(feed, rows.stream().mapToLong(some -> test.select(some).length).sum());
     });

@@ -348,7 +348,7 @@ public final class ShardWorker {
           epoch,
           epochCatalog.catalog(),
           next -> expiryPreparation.isReadyFor(next, epoch, finished, epochCatalog));
-      buildPreparation.follow(epochCatalog.plan(), epoch, finished);
+      buildPreparation.follow(epochCatalog.plan(), epoch, epochCatalog.clock().micros(), finished);
       openEpoch = epoch + 1;
       changes.forEach((table, rows) ->
           outputs.add(

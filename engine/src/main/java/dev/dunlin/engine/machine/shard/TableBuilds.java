@@ -34,7 +34,7 @@ final class TableBuilds {
   }
 
   /** See {@link BuildReadAhead#follow}. Each scan has that much room. */
-  void follow(List<Scan> scans, long epoch, long finished, long roomBytes) {
+  void follow(List<Scan> scans, long epoch, long micros, long finished, long roomBytes) {
     for (Scan scan : scans) {
       byScan.computeIfAbsent(keyOf(scan), _ -> new BuildReadAhead(table, rows, stepRows));
     }
@@ -42,6 +42,7 @@ final class TableBuilds {
         ahead.follow(
             scans.stream().filter(scan -> keyOf(scan) == key).findFirst(),
             epoch,
+            micros,
             finished,
             roomBytes));
     byScan.values().removeIf(BuildReadAhead::isIdle);

@@ -32,7 +32,7 @@ final class TableScan {
   /** The table is in its {@link RowIds#stored stored} form, and the demand is over that. */
   TableScan(Relation.Table table, ScanDemand demand) {
     this.table = table;
-    this.demand = demand;
+    this.demand = new ScanDemand(demand.columns(), demand.fixedCondition());
     filters =
         IntStream.rangeClosed(AddedColumns.firstWidth(table), table.fields().size())
             .mapToObj(this::filterFor)

@@ -97,6 +97,7 @@ class BuildReadAheadTest {
               List.of(
                   new Scan(0, cursor, cursor + Arc.TURN, Set.of(ID), false, Optional.of(wanted))),
               epoch,
+              0,
               steps.isEmpty() ? epoch - 1 : steps.getFirst().epoch() - 1,
               60_000);
       runJobs(random);
