@@ -167,7 +167,7 @@ public final class Engine {
     resourcePressure = new ResourcePressure(environment, localShards);
     diskReports = new DiskReports(resourcePressure, environment);
     rollCall = new RollCall(environment.eventLoop(), process, () -> seat);
-    majority = new Majority(rollCall, localShards.catalogHistory());
+    majority = new Majority(rollCall);
     parts =
         new NodeParts(
             environment,
@@ -207,6 +207,16 @@ public final class Engine {
   /** How far the shard that it runs as a spare is behind its owner, if any. Any thread may ask. */
   public OptionalLong spareLagMillis() {
     return shardReplicas.spareLagMillis();
+  }
+
+  /** How often it has begun to take a shard's log over, or back. Any thread may ask. */
+  public long takeoverCount() {
+    return log.takeoverCount();
+  }
+
+  /** Whether it leads a shard's log, as far as it knows. */
+  public boolean leads(ShardId shard) {
+    return log.leads(shard);
   }
 
   public Underway underway() {

@@ -100,6 +100,11 @@ final class GuestRuntime implements HostedCluster.Outbox {
   }
 
   @Override
+  public void majorityHeardOf(long epoch) {
+    majority.heardOf(epoch);
+  }
+
+  @Override
   public BooleanSupplier reachMajority(
       Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, IntSupplier heardCount) {
     return majority.reach(cluster, openEpoch, heardCount);

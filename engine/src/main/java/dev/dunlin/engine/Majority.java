@@ -2,7 +2,6 @@ package dev.dunlin.engine;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.gateway.Cluster;
-import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.Comparator;
@@ -20,33 +19,49 @@ import java.util.function.Supplier;
  * Chooses how a gateway shows that it has {@linkplain Cluster#reachMajority reached a majority}.
  *
  * <p>Past one hop, a {@link RollCall} from every node would swamp the links. Barriers serve there:
- * an owner closes an epoch only once it has heard that this node closed the last, and a quorum of
- * its keepers syncs that close. Which keepers is not known, so they are counted as few as they
- * could be. A guest's host stands in for it, from the moment that it has heard the guest. The write
+ * a log closes an epoch only once this node's log has closed the last, and a quorum of its keepers
+ * syncs that close. Which keepers is not known, so they are counted as few as they could be, and an
+ * owner counts only if it has sent its part of the barrier itself. A guest's host stands in for it, from the moment that it has heard the guest. The write
  * route shows the same an epoch sooner: its answers count the owners that have this node's rows,
  * and their guests that have that epoch's barrier.
  */
 final class Majority {
   private final RollCall rollCall;
-  private final CatalogHistory catalogHistory;
   private boolean needsRollCall;
   private int voterCount;
+  private int fewestBehindBarrier;
+  private long lastHeardOf;
 
-  Majority(RollCall rollCall, CatalogHistory catalogHistory) {
+  Majority(RollCall rollCall) {
     this.rollCall = rollCall;
-    this.catalogHistory = catalogHistory;
   }
 
   void adopt(Roster roster) {
     voterCount = roster.voters().size();
-    needsRollCall =
-        roster.places().radices().size() <= 1 || !isMajority(fewestBehindBarrier(roster), roster);
+    fewestBehindBarrier = fewestBehindBarrier(roster);
+    needsRollCall = roster.places().radices().size() <= 1 || !isMajority(fewestBehindBarrier);
+  }
+
+  /** Takes a barrier, in which spares have spoken for so many shards. */
+  void tookBarrier(long epoch, long standInCount) {
+    if (isMajority(fewestBehindBarrier - standInCount)) {
+      heardOf(epoch);
+    }
+  }
+
+  /** A majority has heard of this epoch. */
+  void heardOf(long epoch) {
+    lastHeardOf = Math.max(lastHeardOf, epoch);
+  }
+
+  long lastHeardOf() {
+    return lastHeardOf;
   }
 
   /**
    * Gives the test.
    *
-   * @param openEpoch asks for the epoch that this node or its host has open after this call
+   * @param openEpoch asks for an epoch that the log of this node or its host had open after this call
    * @param heardCount how many members a round of the write route has shown to have heard from this
    *     node since this call
    */
@@ -57,9 +72,7 @@ final class Majority {
     }
     CompletableFuture<Long> epoch = openEpoch.get().thenApply(open -> open + 1);
     var _ = epoch.thenAccept(cluster::want);
-    return () ->
-        catalogHistory.current() > epoch.getNow(Long.MAX_VALUE)
-            || 2 * heardCount.getAsInt() > voterCount;
+    return () -> lastHeardOf >= epoch.getNow(Long.MAX_VALUE) || isMajority(heardCount.getAsInt());
   }
 
   /**
@@ -92,7 +105,7 @@ final class Majority {
     return count;
   }
 
-  private static boolean isMajority(long nodeCount, Roster roster) {
-    return 2 * nodeCount > roster.voters().size();
+  private boolean isMajority(long nodeCount) {
+    return 2 * nodeCount > voterCount;
   }
 }

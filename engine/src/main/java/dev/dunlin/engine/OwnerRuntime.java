@@ -1,5 +1,8 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.replica.resident.LocalShard;
+import dev.dunlin.engine.gateway.hosting.OpenEpochs;
+import java.util.concurrent.CompletableFuture;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -51,6 +54,7 @@ final class OwnerRuntime implements Cluster {
   private final ResourcePressure resourcePressure;
   private final Majority majority;
   private final Departures departures;
+  private final OpenEpochs openEpochs;
   private final Host host;
   private final Epochs epochs;
   private final Requests requests;
@@ -77,6 +81,11 @@ final class OwnerRuntime implements Cluster {
     majority = parts.majority();
     grid = new Grid(seat.roster);
     departures = new Departures(seat.roster);
+    openEpochs =
+        new OpenEpochs(
+            parts.log(),
+            localShards.owned().stream().map(LocalShard::id).toList(),
+            seat.roster.hasGuests());
     host =
         new Host(
             seat.self,
@@ -90,7 +99,7 @@ final class OwnerRuntime implements Cluster {
     epochs.serve(host);
     requests =
         new Requests(
-            seat.self, grid, environment, localShards, epochs, gateway, host, departures, run);
+            seat.self, grid, environment, localShards, epochs, gateway, host, departures, this, run);
     ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     backfillCoordinator =
         new BackfillCoordinator(
@@ -184,14 +193,36 @@ final class OwnerRuntime implements Cluster {
 
   @Override
   public long openEpoch() {
-    return epochs.versionWithAllSaved();
+    return epochs.openEpoch();
+  }
+
+  @Override
+  public CompletableFuture<Long> askVersionWithAllSaved() {
+    CompletableFuture<Long> answer = openEpochs.learn();
+    if (!answer.isDone()) {
+      openEpochs.hurry();
+      run.queueTurn();
+    }
+    return answer;
+  }
+
+  @Override
+  public CompletableFuture<Long> learnVersionWithAllSaved() {
+    return openEpochs.learn();
   }
 
   @Override
   public BooleanSupplier reachMajority() {
     WriteRoute route = epochs.writeRoute();
-    long open = openEpoch();
-    return majority.reach(this, this::askVersionWithAllSaved, () -> route.heardSince(open));
+    CompletableFuture<Long> open = learnVersionWithAllSaved();
+    return majority.reach(
+        this, () -> proven(open), () -> route.heardSince(open.getNow(Long.MAX_VALUE)));
+  }
+
+  /** The next close proves it, so that must not wait for an idle epoch's end. */
+  private CompletableFuture<Long> proven(CompletableFuture<Long> open) {
+    want(openEpoch());
+    return open;
   }
 
   @Override
@@ -344,6 +375,9 @@ final class OwnerRuntime implements Cluster {
 
   /** Call in each turn, after the epochs have advanced. */
   void advance() {
+    if (openEpochs.advance()) {
+      gateway.inquiryAnswered();
+    }
     requests.advance();
     boolean isLive = false;
     if (epochs.mayServe() && settleLevel() && settleNumbering()) {
@@ -381,6 +415,11 @@ final class OwnerRuntime implements Cluster {
       } else {
         forward(owner, Seat.sealFor(owner, request, request.roster()));
       }
+    }
+
+    @Override
+    public long majorityEpoch() {
+      return majority.lastHeardOf();
     }
 
     @Override

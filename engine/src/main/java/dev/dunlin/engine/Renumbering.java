@@ -46,7 +46,7 @@ final class Renumbering {
         isFirst && catalog.isUnused()
             ? 0
             : Numbering.versionPast(
-                numbering.versionOf(epochs.versionWithAllSaved()),
+                numbering.versionOf(epochs.openEpoch()),
                 environment.calendar().instant(),
                 environment.random()));
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.gateway.Cluster;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Lists;
@@ -50,6 +51,7 @@ final class Requests {
   private final Gateway.Events gateway;
   private final Host host;
   private final Departures departures;
+  private final Cluster cluster;
   private final LocalShards.Listener run;
 
   /** Gateways bound what they have under way, and so this. */
@@ -66,7 +68,9 @@ final class Requests {
       Gateway.Events gateway,
       Host host,
       Departures departures,
+      Cluster cluster,
       LocalShards.Listener run) {
+    this.cluster = cluster;
     this.departures = departures;
     this.host = host;
     this.self = self;
@@ -157,9 +161,14 @@ final class Requests {
       case Message.Offer offer ->
           when(isVoid, () -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer));
       case Message.Reserve reserve ->
-          run.reply(
-              reserve.gateway(),
-              new Message.Reserved(reserve.ticket(), reserve.shard(), closer.reserve(reserve)));
+          when(
+              isVoid,
+              () -> closer.leads(reserve.shard()),
+              () ->
+                  run.reply(
+                      reserve.gateway(),
+                      new Message.Reserved(
+                          reserve.ticket(), reserve.shard(), closer.reserve(reserve))));
       case Message.AppendIn append -> {
         closer.appendIn(append, isVoid);
         run.queueTurn();
@@ -173,10 +182,15 @@ final class Requests {
         closer.release(release);
         run.queueTurn();
       }
-      case Message.Try trial -> {
-        long epoch = epochs.openEpoch(trial.shard());
-        when(isVoid, () -> epochs.canJudge(trial.shard(), epoch), () -> tryOut(trial));
-      }
+      // A deposed owner would judge by rows that acknowledged writes have changed.
+      case Message.Try trial ->
+          when(
+              isVoid,
+              cluster.askVersionWithAllSaved()::isDone,
+              () -> {
+                long epoch = epochs.openEpoch(trial.shard());
+                when(isVoid, () -> epochs.canJudge(trial.shard(), epoch), () -> tryOut(trial));
+              });
       case Message.Ask ask
           when ask.question() instanceof Question.Notes
               || ask.question() instanceof Question.Sessions ->

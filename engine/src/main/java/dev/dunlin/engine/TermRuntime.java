@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.replica.epoch.Takeovers;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Lists;
@@ -137,6 +138,7 @@ final class TermRuntime implements LocalShards.Listener {
             environment.calendar(),
             parts.resourcePressure(),
             parts.straggling(),
+            new Takeovers(parts.log(), seat.self, localShards),
             new Timeline(seat.roster.number(), eventLoop, observer::log));
     spare = parts.replicas().spare().orElse(null);
     if (spare == null) {
@@ -315,6 +317,7 @@ final class TermRuntime implements LocalShards.Listener {
       return;
     }
     long due = epochs.advance();
+    parts.majority().tookBarrier(epochs.lastBarrier(), epochs.standInCount());
     if (owner == null) {
       parts.gateway().decided(localShards.catalogHistory());
       forgetBehind(localShards.catalogHistory().safeCut());

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,7 @@ public final class InputLog {
   private long lastAdopted;
   private long routing;
   private boolean hasAdvanced;
+  private final AtomicLong takeoverCount = new AtomicLong();
 
   /**
    * Reads the disk.
@@ -162,8 +164,14 @@ public final class InputLog {
     if (next.round() > Ballot.ROUND_MAX) {
       return false;
     }
+    takeoverCount.incrementAndGet();
     beginRound(shard, next);
     return true;
+  }
+
+  /** How often this node has begun to take a log over, or back. Any thread may ask. */
+  public long takeoverCount() {
+    return takeoverCount.get();
   }
 
   /** Whether this node may append to a shard's log. */

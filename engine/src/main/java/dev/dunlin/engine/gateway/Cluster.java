@@ -30,23 +30,32 @@ public interface Cluster {
   }
 
   /**
-   * The first epoch that this node or its host has yet to close, as far as this node knows. A guest
-   * may be far behind, so no promise rests on this alone.
+   * The first epoch that this node or its host has yet to close, as far as this node knows. Either
+   * may be far behind, so no promise rests on this until {@link #askVersionWithAllSaved} has
+   * answered.
    */
   long openEpoch();
 
   /**
    * Asks for a version that holds every write acknowledged so far, on any node. By the answer, this
-   * node's catalog has every definition that was reported as done, and {@link #openEpoch} is no
-   * lower. An owner answers at once. A guest asks its host, and never answers if it loses that.
+   * node has {@linkplain #catchUp caught up}. An owner may have to ask its log's keepers, and a
+   * guest asks its host. No answer comes if this cluster is lost.
    */
   default CompletableFuture<Long> askVersionWithAllSaved() {
     return CompletableFuture.completedFuture(openEpoch());
   }
 
-  /** The same with no message of its own, so a guest's answer may take an epoch or two. */
+  /** The same with no message of its own, so the answer may take an epoch or two. */
   default CompletableFuture<Long> learnVersionWithAllSaved() {
     return askVersionWithAllSaved();
+  }
+
+  /**
+   * Gives an epoch once this node's catalog has every definition that was reported as done. No
+   * definition is until every owner has it, so only a guest has to ask.
+   */
+  default CompletableFuture<Long> catchUp() {
+    return CompletableFuture.completedFuture(openEpoch());
   }
 
   /** Gives a test of whether a majority of the voters has heard from this node since this call. */

@@ -314,7 +314,7 @@ final class CommittedStagingTables {
       CompletableFuture<List<Tagged>> keys =
           gatewayContext
               .inquiries
-              .ask(true)
+              .ask(Cluster::askVersionWithAllSaved, true)
               .thenCompose(allSaved -> ask(Math.max(allSaved, firstVersion), question));
       then(
           keys.thenComposeAsync(

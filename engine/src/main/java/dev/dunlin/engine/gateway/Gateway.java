@@ -210,8 +210,8 @@ public final class Gateway extends CompositeDatabase {
       }
     }
 
-    /** A guest's host has answered some {@link Cluster#askVersionWithAllSaved}. */
-    public void heardFromHost() {
+    /** Some {@link Cluster#askVersionWithAllSaved} or {@link Cluster#catchUp} has its answer. */
+    public void inquiryAnswered() {
       context.inquiries.advance();
       reads.advance();
       feeds.attachAll();

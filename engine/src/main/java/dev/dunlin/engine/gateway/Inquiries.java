@@ -1,38 +1,40 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks for {@linkplain Cluster#askVersionWithAllSaved the version with every saved write}, and asks
- * again after an outage. For the event loop.
+ * Asks the cluster what a late node cannot know, and asks again after an outage. For the event loop.
  */
 final class Inquiries {
-  private static final class Inquiry {
-    final CompletableFuture<Long> result = new CompletableFuture<>();
+  private static final class Inquiry<T> {
+    final Function<Cluster, CompletableFuture<T>> question;
+ final CompletableFuture<T> result = new CompletableFuture<>();
     final long sinceMillis;
     final boolean isForWrite;
     @Nullable Cluster askedOf;
-    CompletableFuture<Long> answer = new CompletableFuture<>();
+    CompletableFuture<T> answer = new CompletableFuture<>();
 
-    Inquiry(long sinceMillis, boolean isForWrite) {
+    Inquiry(Function<Cluster, CompletableFuture<T>> question, long sinceMillis, boolean isForWrite) {
+ this.question = question;
       this.sinceMillis = sinceMillis;
       this.isForWrite = isForWrite;
     }
   }
 
   private final GatewayContext context;
-  private List<Inquiry> waiting = new ArrayList<>();
+  private List<Inquiry<?>> waiting = new ArrayList<>();
 
   Inquiries(GatewayContext context) {
     this.context = context;
   }
 
   /** It waits through an outage for as long as a write would, or else a read. */
-  CompletableFuture<Long> ask(boolean isForWrite) {
-    Inquiry inquiry = new Inquiry(context.nowMillis(), isForWrite);
+  <T> CompletableFuture<T> ask(Function<Cluster, CompletableFuture<T>> question, boolean isForWrite) {
+    Inquiry<T> inquiry = new Inquiry<>(question, context.nowMillis(), isForWrite);
     if (!leaves(inquiry)) {
       waiting.add(inquiry);
     }
@@ -41,17 +43,17 @@ final class Inquiries {
 
   void advance() {
     // Whoever is answered may ask again.
-    List<Inquiry> due = waiting;
+    List<Inquiry<?>> due = waiting;
     waiting = new ArrayList<>();
     due.removeIf(this::leaves);
     waiting.addAll(0, due);
   }
 
-  private boolean leaves(Inquiry inquiry) {
+  private <T> boolean leaves(Inquiry<T> inquiry) {
     Cluster cluster = context.readable();
     if (cluster != null && !cluster.equals(inquiry.askedOf)) {
       inquiry.askedOf = cluster;
-      inquiry.answer = cluster.askVersionWithAllSaved();
+      inquiry.answer = inquiry.question.apply(cluster);
     }
     if (cluster != null && inquiry.answer.isDone()) {
       inquiry.result.complete(inquiry.answer.join());

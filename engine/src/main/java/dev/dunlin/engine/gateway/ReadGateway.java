@@ -60,7 +60,7 @@ final class ReadGateway implements DatabaseReads {
     return context.mayBeLate
         ? Futures.<Long>request(result ->
             context.eventLoop.execute(
-                () -> Futures.relay(context.inquiries.ask(isForWrite), result)))
+                () -> Futures.relay(context.inquiries.ask(Cluster::catchUp, isForWrite), result)))
         : DatabaseReads.super.catchUp(isForWrite);
   }
 

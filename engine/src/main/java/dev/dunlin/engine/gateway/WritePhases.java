@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.overlay.Roster;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -209,7 +210,7 @@ final class WritePhases {
       beginInPieces(write, phase);
       return;
     }
-    CompletableFuture<?> inquiry = gatewayContext.inquiries.ask(true);
+    CompletableFuture<?> inquiry = gatewayContext.inquiries.ask(Cluster::catchUp, true);
     unconfirmed.put(write, inquiry);
     writeAdmission.hold(write, write.bytes);
     // One that fails leaves the write to its own time limit, which ends in the same tick.
@@ -249,17 +250,18 @@ final class WritePhases {
   }
 
   /**
-   * How long a commit may keep an epoch open for everybody. A guest may stall with no new term, so
-   * a small commit of its gets little time at first, and twice as much after each lost attempt.
+   * How long a commit may keep an epoch open for everybody. Where there are guests, any
+   * node may stall and hold up nothing else. So a small commit gets little time at first, and twice as much after each lost attempt.
    */
   private long holdMillisFor(PendingWrite write) {
-    if (!gatewayContext.mayBeLate
+    Roster roster = gatewayContext.place().ring().roster();
+    if (!roster.hasGuests()
         || write.weight() > LIGHT_BYTES
         || write.kind.sealing().isPresent()) {
       return Message.Reserve.HOLD_MILLIS_MAX;
     }
     long firstMillis =
-        Sizing.epochMillis(gatewayContext.place().ring().roster()) + FIRST_HOLD_MILLIS;
+        Sizing.epochMillis(roster) + FIRST_HOLD_MILLIS;
     return Math.min(
         Message.Reserve.HOLD_MILLIS_MAX, firstMillis << Math.min(write.lostAttempts, Short.SIZE));
   }

@@ -254,6 +254,10 @@ public final class RunningNode implements AutoCloseable {
           OptionalLong millis = engine.join().spareLagMillis();
           return millis.isPresent() ? (double) millis.getAsLong() / 1000 : Double.NaN;
         });
+    monitor.counter(
+        "dunlin.takeovers",
+        "How often it has taken a shard's log over from a late leader, or taken it back",
+        () -> (double) engine.join().takeoverCount());
     tls.ifPresent(own ->
         monitor.gauge(
             "dunlin.credentials.expiry.timestamp.seconds",

@@ -215,6 +215,9 @@ final class Stage {
     awaitAnswers();
     audit(Invariant.RESULT_EQUALS_RECOMPUTATION);
     tallyHotRoots();
+    if (cluster.processes().stream().anyMatch(process -> process.takeoverCount() > 0)) {
+      checker.tally("runs with takeovers");
+    }
 
     check(faults.inject(Fault.CRASH_ALL), "a healthy cluster can crash");
     awaitCalm();

@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlState;
@@ -125,6 +127,21 @@ class SimulationTest {
     assertThat(seeds.tallies())
         .containsKeys(
             "faults of kind LOSE_QUORUM", "rows saved before all keepers of a wide log had them");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STREAMING", "BANKING"})
+  void takeoversKeepThePromises(Workload.Mix mix) {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.of(List.of(Fault.STALL_LEADERS, Fault.STALL_LEADERS, Fault.LOSE_QUORUM)),
+            Optional.empty(),
+            Optional.of(mix),
+            /* hasGuests= */ true);
+    Seeds seeds = Seeds.run(Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS_MAX / 40, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsKey("runs with takeovers");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway.hosting;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.concurrent.CompletableFuture;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
@@ -33,6 +36,9 @@ final class Guest {
   /** A barrier that was sent, by which the guest's lateness is timed. */
   private record Probe(long number, long sentAtMillis) {}
 
+  /** So many of the guest's messages had come before a proof was asked for. */
+  private record Proof(CompletableFuture<Long> openEpoch, long takenCount) {}
+
   final NodeId node;
   final HostLink<ToHost> link;
   final GuestWrites writes = new GuestWrites();
@@ -42,6 +48,7 @@ final class Guest {
 
   private final CatalogHistory catalogHistory;
   private final LongSupplier awakeMillis;
+  private final LongSupplier majorityEpoch;
   private final long windowBytes;
   private final Deque<Pushed> pushed = new ArrayDeque<>();
   private long pushedBytes;
@@ -56,6 +63,11 @@ final class Guest {
   private @Nullable HostStatus status;
 
   private boolean awaitsStatus;
+  private final Deque<Proof> proofs = new ArrayDeque<>();
+  private long provenCount;
+
+  /** It gets a status as soon as each of these counts of its messages is proven. */
+  private final NavigableSet<Long> awaitedCounts = new TreeSet<>();
 
   /** The last epoch of which a delivery was left out, until it has been told so. */
   private long missedEpoch;
@@ -68,11 +80,13 @@ final class Guest {
       HostLink<ToHost> link,
       CatalogHistory catalogHistory,
       LongSupplier awakeMillis,
+      LongSupplier majorityEpoch,
       long windowBytes) {
     this.node = node;
     this.link = link;
     this.catalogHistory = catalogHistory;
     this.awakeMillis = awakeMillis;
+    this.majorityEpoch = majorityEpoch;
     this.windowBytes = windowBytes;
   }
 
@@ -108,8 +122,20 @@ final class Guest {
     return OptionalLong.of(awakeMillis.getAsLong() - timed.sentAtMillis());
   }
 
-  void inquire() {
-    awaitsStatus = true;
+  void inquire(boolean wantsProof) {
+    if (wantsProof) {
+      awaitedCounts.add(link.takenCount());
+    } else {
+      awaitsStatus = true;
+    }
+  }
+
+  /** This has been asked for after all messages that have been taken. */
+  void expect(CompletableFuture<Long> proof) {
+    if (!proofs.isEmpty() && proofs.getLast().openEpoch().equals(proof)) {
+      proofs.removeLast();
+    }
+    proofs.add(new Proof(proof, link.takenCount()));
   }
 
   boolean hasBarrierOf(long epoch) {
@@ -125,6 +151,10 @@ final class Guest {
 
   /** Sends what it lacks, if it has room. */
   void advance(HostStatus newest) {
+    while (!proofs.isEmpty() && proofs.getFirst().openEpoch().isDone()) {
+      provenCount = proofs.removeFirst().takenCount();
+    }
+    awaitsStatus |= awaitedCounts.removeIf(count -> count <= provenCount);
     if (!hasRoom() || !sendBarriers()) {
       return;
     }
@@ -133,7 +163,7 @@ final class Guest {
       missedEpoch = 0;
     }
     if (awaitsStatus || !newest.equals(status)) {
-      push(new ToGuest.Status(newest, link.takenCount()));
+      push(new ToGuest.Status(newest, link.takenCount(), provenCount));
       status = newest;
       awaitsStatus = false;
     }
@@ -187,7 +217,7 @@ final class Guest {
           new ToGuest.Barrier(
               nextBarrier,
               catalogHistory.barrierOf(nextBarrier).orElseThrow(),
-              catalogHistory.digestAt(nextBarrier + 1).orElseThrow()));
+              catalogHistory.digestAt(nextBarrier + 1).orElseThrow(), majorityEpoch.getAsLong()));
     }
     return true;
   }

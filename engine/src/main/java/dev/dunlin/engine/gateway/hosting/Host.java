@@ -38,8 +38,8 @@ import java.util.function.Consumer;
  * trees have for them, and passes on their writes, requests and clocks. The other end is a {@link
  * HostedCluster}.
  *
- * <p>Nothing here waits for a guest, so a guest may be any number of epochs behind. It knows only
- * that its host is not, and asks that whenever a promise depends on it.
+ * <p>Nothing here waits for a guest, so a guest may be any number of epochs behind. It asks its host
+ * whenever a promise depends on that.
  */
 public final class Host implements Gateways {
   /** The ways to the other nodes. */
@@ -51,6 +51,9 @@ public final class Host implements Gateways {
 
     /** {@code roster} is that under which the guest's session began. */
     void broadcast(Message.Ask ask, long roster);
+
+    /** The last epoch whose barrier has shown that a majority of the members heard of it. */
+    long majorityEpoch();
   }
 
   /** All guests' windows together stay well under what would make the host hold back its rows. */
@@ -146,6 +149,7 @@ public final class Host implements Gateways {
         message = guest.link.poll()) {
       handle(guest, message);
     }
+    guest.expect(cluster.learnVersionWithAllSaved());
   }
 
   private void beginSession(NodeId node, long session) {
@@ -160,6 +164,7 @@ public final class Host implements Gateways {
               new HostLink<>(session, wireTo(node), ToHost::read),
               catalogHistory,
               steps::awakeMillis,
+              out::majorityEpoch,
               environment.memory().congestedBytes() / WINDOWS_IN_CONGESTION));
     }
   }
@@ -178,7 +183,12 @@ public final class Host implements Gateways {
       case ToHost.Attach _ -> endSession(guest.node);
       case ToHost.Progress progress ->
           guest.hear(progress).ifPresent(millis -> steps.guestHeard(guest.node, millis));
-      case ToHost.Inquiry _ -> guest.inquire();
+      case ToHost.Inquiry(boolean wantsProof) -> {
+        guest.inquire(wantsProof);
+        if (wantsProof) {
+          var _ = cluster.askVersionWithAllSaved();
+        }
+      }
       case ToHost.Writes writes -> {
         if (!guest.writes.offer(writes, catalogHistory)) {
           guest.answer(new ToGuest.Returned(writes.batch()));

@@ -21,8 +21,6 @@ import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.overlay.Roster;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +47,9 @@ public final class HostedCluster implements Cluster {
     /** See {@link Cluster#reachMajority}. */
     BooleanSupplier reachMajority(
         Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, IntSupplier heardCount);
+
+    /** The host has seen a barrier that shows this. */
+    void majorityHeardOf(long epoch);
   }
 
   /** The host needs its clock, and answers it even if the end of the session was lost. */
@@ -67,12 +68,10 @@ public final class HostedCluster implements Cluster {
   private final HostLink<ToGuest> link;
   private final BatchSender batches;
 
-  /** Each is answered by a status from after the host took the message with its number. */
-  private final NavigableMap<Long, CompletableFuture<Long>> inquiries = new TreeMap<>();
+  private final HostInquiries catchUps;
+  private final HostInquiries versions;
 
   private HostStatus status = HostStatus.UNKNOWN;
-  private long answeredCount;
-  private boolean isInquiryQueued;
   private boolean isLoading;
   private boolean abandoned;
 
@@ -105,6 +104,8 @@ public final class HostedCluster implements Cluster {
     link =
         new HostLink<>(
             HostLink.sessionOf(roster.number(), attempt), out::sendToHost, ToGuest::read);
+    catchUps = new HostInquiries(environment.eventLoop(), link, () -> send(new ToHost.Inquiry(false)));
+    versions = new HostInquiries(environment.eventLoop(), link, () -> send(new ToHost.Inquiry(true)));
     batches =
         new BatchSender(
             environment.eventLoop(),
@@ -175,10 +176,12 @@ public final class HostedCluster implements Cluster {
           localShards.closeEpoch(barrier.notices());
         }
         catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
+        out.majorityHeardOf(barrier.majorityEpoch());
       }
-      case ToGuest.Status(HostStatus newest, long takenCount) -> {
+      case ToGuest.Status(HostStatus newest, long takenCount, long provenCount) -> {
         adopt(newest);
-        answeredCount = takenCount;
+        catchUps.heard(takenCount);
+        versions.heard(provenCount);
       }
       case ToGuest.Delivery(int route, long epoch, List<Section> sections) -> {
         openEpoch = Math.max(openEpoch, epoch + 1);
@@ -244,15 +247,12 @@ public final class HostedCluster implements Cluster {
   }
 
   private void answerInquiries() {
-    if (inquiries.isEmpty()
-        || inquiries.firstKey() >= answeredCount
-        || !(status.isLive() || status.stillVersion().isPresent())) {
-      return;
+    if (status.isLive() || status.stillVersion().isPresent()) {
+      boolean hasCaughtUp = catchUps.answer(openEpoch());
+      if (versions.answer(openEpoch()) || hasCaughtUp) {
+        gateway.inquiryAnswered();
+      }
     }
-    while (!inquiries.isEmpty() && inquiries.firstKey() < answeredCount) {
-      inquiries.pollFirstEntry().getValue().complete(openEpoch());
-    }
-    gateway.heardFromHost();
   }
 
   private void reportProgress() {
@@ -306,24 +306,19 @@ public final class HostedCluster implements Cluster {
     return Math.max(openEpoch, catalogHistory.current());
   }
 
-  /** All who ask in one turn of the event loop share a message. */
   @Override
   public CompletableFuture<Long> askVersionWithAllSaved() {
-    if (!isInquiryQueued) {
-      isInquiryQueued = true;
-      environment
-          .eventLoop()
-          .execute(() -> {
-            isInquiryQueued = false;
-            send(new ToHost.Inquiry());
-          });
-    }
-    return learnVersionWithAllSaved();
+    return versions.ask();
   }
 
   @Override
   public CompletableFuture<Long> learnVersionWithAllSaved() {
-    return inquiries.computeIfAbsent(link.sentCount(), _ -> new CompletableFuture<>());
+    return versions.learn();
+  }
+
+  @Override
+  public CompletableFuture<Long> catchUp() {
+    return catchUps.ask();
   }
 
   /** A batch that is about to go will show it sooner than an inquiry. */

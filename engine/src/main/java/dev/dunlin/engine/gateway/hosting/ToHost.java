@@ -29,8 +29,8 @@ sealed interface ToHost {
    */
   record Progress(long takenCount, long current, long clockSeconds) implements ToHost {}
 
-  /** Asks for a {@link ToGuest.Status} at once. */
-  record Inquiry() implements ToHost {}
+  /** Asks for a {@link ToGuest.Status} at once, or else as soon as its open epoch is proven. */
+  record Inquiry(boolean wantsProof) implements ToHost {}
 
   /**
    * A batch of writes for the host to log with its next close.
@@ -77,7 +77,7 @@ sealed interface ToHost {
       case WantDiskForDeletes _ -> out.writeByte(5);
       case Log log -> out.writeByte(6).writeBytes(log.controlRecord().encode());
       case Note(Batch rows) -> BatchCodec.write(rows, out.writeByte(7));
-      case Inquiry _ -> out.writeByte(8);
+      case Inquiry(boolean wantsProof) -> out.writeByte(8).writeBoolean(wantsProof);
       case Request(ShardId shard, Message message) ->
           message.write(out.writeByte(9).writeInt(shard.number()));
       case Broadcast(Message.Ask ask) -> ask.write(out.writeByte(10));
@@ -106,7 +106,7 @@ sealed interface ToHost {
         yield new Log(controlRecord);
       }
       case 7 -> new Note(BatchCodec.read(in));
-      case 8 -> new Inquiry();
+      case 8 -> new Inquiry(in.readBoolean());
       case 9 -> new Request(new ShardId(in.readInt()), Message.read(in));
       case 10 -> new Broadcast(Message.readQuestion(in));
       default -> throw new MalformedException("unknown kind of message for a host " + tag);

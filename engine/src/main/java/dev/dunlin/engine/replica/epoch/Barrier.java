@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  * @param shortages the bits of all that any owner is short of
  * @param nodesByClock how many owners' clocks showed each time of day
  * @param nodesByCost how many owners have each {@linkplain Straggling cost}
+ * @param standInCount how many parts have come from a spare, in place of the owner's
  * @param nodesByDigest how many owners have each digest of the epoch's rules
  */
 record Barrier(
@@ -40,12 +41,14 @@ record Barrier(
     NavigableMap<Long, Long> nodesByCost,
     Map<Long, Long> nodesByDigest,
     Map<RelationId, HorizonSteps.Limit> horizonLimits,
-    ReadAheadLane readAhead) {
+    ReadAheadLane readAhead,
+    long standInCount) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
   private static final int COSTS = 3;
 
+  private static final int STAND_INS = 7;
   private static final int DIGESTS = 116;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
@@ -82,6 +85,10 @@ record Barrier(
     return counted(COSTS, cost);
   }
 
+  static Section standIn() {
+    return counted(STAND_INS, 0);
+  }
+
   static Section digest(long ofRules) {
     return counted(DIGESTS, ofRules);
   }
@@ -105,8 +112,9 @@ record Barrier(
     NavigableMap<Long, Long> nodesByClock = new TreeMap<>();
     NavigableMap<Long, Long> nodesByCost = new TreeMap<>();
     Map<Long, Long> nodesByDigest = new TreeMap<>();
+    Map<Long, Long> standIns = new TreeMap<>();
     Map<Integer, Map<Long, Long>> countsByLane =
-        Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest);
+        Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest, STAND_INS, standIns);
     Map<RelationId, HorizonSteps.Limit> horizonLimits = new TreeMap<>();
     ReadAheadLane readAhead = new ReadAheadLane();
     List<Bytes> notices = List.of();
@@ -161,6 +169,7 @@ record Barrier(
         nodesByCost,
         nodesByDigest,
         horizonLimits,
-        readAhead);
+        readAhead,
+ standIns.getOrDefault(0L, 0L));
   }
 }

@@ -79,6 +79,7 @@ public final class Epochs {
   private final Handshake handshake;
 
   private final WriteRoute writeRoute;
+  private final Takeovers takeovers;
   private final ShardReplicas replicas;
   private final Map<ShardId, BarrierSource> sources = new LinkedHashMap<>();
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
@@ -98,6 +99,7 @@ public final class Epochs {
 
   private boolean isPromoted;
   private long lastBarrier;
+  private long standInCount;
   private @Nullable ResumePoint start;
   private @Nullable LogApplier replay;
   private @Nullable Forwarding forwarding;
@@ -118,7 +120,9 @@ public final class Epochs {
       InstantSource calendar,
       ResourcePressure resourcePressure,
       Straggling straggling,
+      Takeovers takeovers,
       Timeline timeline) {
+    this.takeovers = takeovers;
     this.timeline = timeline;
 
     this.straggling = straggling;
@@ -194,7 +198,7 @@ public final class Epochs {
   }
 
   /** Whether this is a spare that could send all its shard's parts, if the owner did not. */
-  public boolean canStandIn() {
+  private boolean canStandIn() {
     return spare != null && isActive && isLive() && replicas.isSpareRunning();
   }
 
@@ -326,17 +330,14 @@ public final class Epochs {
     return diskFull;
   }
 
-  /**
-   * A version that holds every write acknowledged so far, anywhere: an owner applies an epoch's
-   * inputs only once it has heard from all our shards that they closed the one before. That version
-   * takes a close which is yet to be logged here, so a node that was voted out never gets to it.
-   */
-  public long versionWithAllSaved() {
+  /** The first epoch that some log of this node has open, as far as it knows. */
+  public long openEpoch() {
     long open = Long.MAX_VALUE;
     for (LocalShard localShard : localShards.owned()) {
       open = Math.min(open, log.openEpoch(localShard.id()));
     }
-    return open;
+    // A deposed owner may get a barrier before its own copy of the log has the close.
+    return Math.max(open, catalogHistory.current());
   }
 
   public void want(long version) {
@@ -351,6 +352,7 @@ public final class Epochs {
   /** Another node has closed this epoch. */
   public void heardOf(long epoch) {
     pace.closedElsewhere(epoch);
+    takeovers.heardOf(epoch);
   }
 
   /** The shard's holders know of no safe cut past this one, and have no delta past the last. */
@@ -426,7 +428,12 @@ public final class Epochs {
     writeRoute.forgetThrough(catalogHistory.safeCut());
     long dueAtMillis = writeRoute.advance(pace.nowMillis());
     // An earlier epoch is the owner's to close, since it may have to veto its commits.
-    return isLive() ? Math.min(dueAtMillis, closer.closeIfDue(finished())) : dueAtMillis;
+    if (isLive()) {
+      dueAtMillis = Math.min(dueAtMillis, closer.closeIfDue(finished()));
+    }
+    return canStandIn()
+        ? Math.min(dueAtMillis, takeovers.advanceAsSpare(own.shard(), pace.nowMillis()))
+        : dueAtMillis;
   }
 
   private void readLogs() {
@@ -477,7 +484,10 @@ public final class Epochs {
     if (hasCaughtUp()) {
       closer.callForCutIfDue();
     }
-    return Math.min(dueAtMillis, closer.closeIfDue(finished()));
+    dueAtMillis = Math.min(dueAtMillis, closer.closeIfDue(finished()));
+    return ring.roster().hasGuests()
+        ? Math.min(dueAtMillis, takeovers.advanceAsOwner(pace))
+        : dueAtMillis;
   }
 
   private void noteProgress() {
@@ -536,6 +546,7 @@ public final class Epochs {
     Entry entry = tail.next();
     if (entry != null) {
       closer.committed(shard, entry);
+      takeovers.committed(entry);
     }
     return entry;
   }
@@ -581,6 +592,9 @@ public final class Epochs {
     }
     List<Section> part =
         new ArrayList<>(Barrier.part(ring.shard(shard).first(), notices, storedCut, shortages));
+    if (spare != null) {
+      part.add(Barrier.standIn());
+    }
     ReadAheadLane.of(localShards.worker(shard).readAhead()).ifPresent(part::add);
     if (localShard.equals(localShards.running().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
@@ -592,6 +606,16 @@ public final class Epochs {
       straggling.cost().ifPresent(cost -> part.add(Barrier.cost(cost)));
     }
     exchangeSender.send(shard, Routes.BARRIER, epoch, part);
+  }
+
+  /** The last epoch whose barrier has come by this node's own trees. */
+  public long lastBarrier() {
+    return lastBarrier;
+  }
+
+  /** For how many shards a spare spoke in that barrier. */
+  public long standInCount() {
+    return standInCount;
   }
 
   /** By the tag of a build's scan, how far all shards had read ahead at the last barrier. */
@@ -610,6 +634,7 @@ public final class Epochs {
       }
       if (epoch == catalogHistory.current() - 1 && epoch > lastBarrier) {
         lastBarrier = epoch;
+        standInCount = barrier.standInCount();
         catalogHistory.rulesAt(epoch).ifPresent(before -> heed(barrier, before));
       }
     }

@@ -37,6 +37,10 @@ final class LogAppender {
     final Deque<Appended> uncommitted = new ArrayDeque<>();
 
     boolean isDeposed;
+
+    Queues(boolean isDeposed) {
+      this.isDeposed = isDeposed;
+    }
   }
 
   private final CatalogHistory catalogHistory;
@@ -144,6 +148,6 @@ final class LogAppender {
   }
 
   private Queues of(ShardId shard) {
-    return queues.computeIfAbsent(shard, _ -> new Queues());
+    return queues.computeIfAbsent(shard, _ -> new Queues(!log.leads(shard)));
   }
 }

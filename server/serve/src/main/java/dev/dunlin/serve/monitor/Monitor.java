@@ -1,5 +1,6 @@
 package dev.dunlin.serve.monitor;
 
+import java.util.function.DoubleSupplier;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
@@ -57,9 +58,7 @@ public final class Monitor {
     gauge("dunlin.cores", "The cores that this node was told to use", () -> cores);
     gauge("dunlin.heap.used.bytes", "The heap in use, with its garbage", this::heapBytes);
     gauge("dunlin.heap.max.bytes", "The most that the heap may take", runtime::maxMemory);
-    FunctionCounter.builder("process.cpu.seconds", this, _ -> (double) cpuNanos() / 1e9)
-        .description("The CPU time of this process")
-        .register(registry);
+    counter("process.cpu.seconds", "The CPU time of this process", () -> (double) cpuNanos() / 1e9);
   }
 
   /** What clients should be given, so that they are counted. */
@@ -75,6 +74,10 @@ public final class Monitor {
   /** {@code labels} are names and values in turn. */
   public void gauge(String name, String help, Supplier<Number> value, String... labels) {
     Gauge.builder(name, value).description(help).tags(labels).register(registry);
+  }
+
+  public void counter(String name, String help, DoubleSupplier value) {
+    FunctionCounter.builder(name, this, _ -> value.getAsDouble()).description(help).register(registry);
   }
 
   /** In Prometheus's text format. */

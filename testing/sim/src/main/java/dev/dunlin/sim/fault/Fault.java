@@ -72,7 +72,12 @@ public enum Fault {
    * In a cluster that the old release has founded, nodes restart with the new one, some go back,
    * and the operator asks for its level at any moment.
    */
-  UPGRADE;
+  UPGRADE,
+  /**
+   * Whoever leads some shards' logs is paused again and again, for about as long as a spare waits,
+   * or goes on while its log's messages are held up.
+   */
+  STALL_LEADERS;
 
   /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
   public static final long FIRST_SEED_OF_ALL_KINDS = 100_000_000;

@@ -1,5 +1,6 @@
 package dev.dunlin.sim.fault;
 
+import dev.dunlin.core.ShardId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -38,6 +39,7 @@ public final class Faults {
 
   private static final Delay LASTING = new Delay(4_000_000, 8, 20_000_000);
   private static final Delay SHORT_PAUSE = new Delay(100_000, 3, 800_000);
+  private static final Delay LEADER_STALL = new Delay(120_000, 5, 400_000);
   private static final Delay PAUSE = new Delay(3_000_000, 20, 80_000_000);
 
   /** Longer than any time limit of a node, so that one which stops waiting is found out. */
@@ -121,6 +123,13 @@ public final class Faults {
       case BLOCK_LINKS -> blockOneByOne(all.subList(0, Math.min(some, 3)));
       case PAUSE -> last(PAUSE, pause(one));
       case STUTTER -> stutter(one, random.nextInt(2, 8));
+      case STALL_LEADERS -> {
+        List<Shard> shards = new ArrayList<>(cluster.rosters().newest().shards());
+        Collections.shuffle(shards, random);
+        shards.stream()
+            .limit(random.nextInt(1, 4))
+            .forEach(shard -> stallLeader(shard.id(), random.nextInt(5, 30)));
+      }
       case SLOW_CPU -> last(LASTING, slowDown(one, Speed.USUAL.withCpuSlower(drawSlowdown())));
       case SLOW_LINK ->
           last(LASTING, slowDown(one, Speed.USUAL.withLinkSlower(8 * drawSlowdown())));
@@ -432,6 +441,24 @@ public final class Faults {
             last(SHORT_PAUSE, () -> stutter(machine, pauses - 1));
           });
     }
+  }
+
+  private void stallLeader(ShardId shard, int stalls) {
+    if (stalls == 0) {
+      return;
+    }
+    List<Runnable> undo =
+        cluster.processes().stream()
+            .filter(process -> process.leads(shard))
+            .map(NodeProcess::machine)
+            .map(leader ->
+                random.nextInt(6) == 0
+                    ? loseMessages(leader, message -> message[0] == LOG_TAG)
+                    : pause(leader))
+            .toList();
+    // The next stall may begin first, and hit the spare that has taken over.
+    last(LEADER_STALL, () -> undo.forEach(Runnable::run));
+    lastFor(2 * LEADER_STALL.draw(random), () -> stallLeader(shard, stalls - 1));
   }
 
   private long drawSlowdown() {

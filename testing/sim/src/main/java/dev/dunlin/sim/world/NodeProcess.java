@@ -128,6 +128,8 @@ public final class NodeProcess {
   private final Set<Runnable> connections = new LinkedHashSet<>();
 
   private Predicate<byte[]> ignored = _ -> false;
+  private Predicate<byte[]> isHeld = _ -> false;
+  private final List<Runnable> heldMail = new ArrayList<>();
   private long clockOffsetMillis;
   private long collectorMillis;
   private long rosterNumber;
@@ -276,6 +278,14 @@ public final class NodeProcess {
     threads.open();
   }
 
+  public long takeoverCount() {
+    return engine.takeoverCount();
+  }
+
+  public boolean leads(ShardId shard) {
+    return engine.leads(shard);
+  }
+
   /** While this is shut, it gets its data but no pings, votes or rosters. */
   public Gate membershipMail() {
     return membershipMail;
@@ -358,6 +368,14 @@ public final class NodeProcess {
     ignored = messages;
   }
 
+  /** From now on these messages wait, with no harm to their links. It gets all others that did. */
+  public void hold(Predicate<byte[]> messages) {
+    isHeld = messages;
+    List<Runnable> waited = List.copyOf(heldMail);
+    heldMail.clear();
+    waited.forEach(Runnable::run);
+  }
+
   public void moveClock(long millis) {
     clockOffsetMillis += millis;
   }
@@ -384,6 +402,8 @@ public final class NodeProcess {
     if (message[0] == MEMBERSHIP_TAG) {
       membershipMail.pass(
           () -> membershipThread.execute(() -> engine.receiveControl(from.address(), message)));
+    } else if (isHeld.test(message)) {
+      heldMail.add(() -> receive(from, message));
     } else if (!ignored.test(message)) {
       eventLoop.execute(() -> {
         cpu.spend(message.length * machine.speed().receivedByteNanos());
