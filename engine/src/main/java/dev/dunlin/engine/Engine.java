@@ -103,6 +103,9 @@ public final class Engine {
   /** The roster under which it last asked for a new routing term. */
   private long routingGivenUp;
 
+  /** The request term in which it last became an owner, or the guest of its present host. */
+  private long hostingSince;
+
   private long ticks;
   private int outOfTouchTicks;
   private @Nullable Roster newest;
@@ -309,12 +312,13 @@ public final class Engine {
   }
 
   /** The first roster whose messages of some kind still count. */
-  private static long oldestHeard(Envelope envelope, Roster roster) {
+  private long oldestHeard(Envelope envelope, Roster roster) {
     return switch (envelope) {
       // The log knows each shard's term, and a shadow knows its stream.
       case LOG, SHADOW, DISK_ROOM, ROLL_CALL -> 0;
       case TREE -> roster.routing();
-      case ROUTED, BROADCAST, HOSTING -> roster.requests();
+      case ROUTED, BROADCAST -> roster.requests();
+      case HOSTING -> hostingSince;
       // Replicas only tell each other again what they have, and copies go on where they were.
       case CHECKPOINT, MEMBERSHIP -> roster.number();
     };
@@ -396,7 +400,7 @@ public final class Engine {
     if (seat != null
         && (seat.roster.routing() != roster.routing() || !roster.isServing(seat.self))) {
       endRun();
-    } else if (seat != null && seat.roster.requests() != roster.requests()) {
+    } else if (guest != null && !guest.lastsInto(roster)) {
       endGuest();
     }
     Optional<Member> self = roster.memberAt(address);
@@ -478,6 +482,9 @@ public final class Engine {
 
   private void takeSeat(Seat next) {
     seat = next;
+    if (guest == null && (run == null || !run.isOwner())) {
+      hostingSince = next.roster.requests();
+    }
     environment.observer().ownsShards(!next.ring.ownedBy(next.self).isEmpty());
     custody = new Custody(next, log, shardReplicas, membership);
     majority.adopt(next.roster);

@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.overlay.Roster;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.NodeId;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a guest has in place of an {@link OwnerRuntime}: one session with its host after another. To
- * the gateway, the end of a session is what the end of a request term is on an owner.
+ * the gateway, the end of a session is what the end of a routing term is on an owner.
  */
 final class GuestRuntime implements HostedCluster.Outbox {
   private final NodeId host;
@@ -51,7 +52,11 @@ final class GuestRuntime implements HostedCluster.Outbox {
     tick();
   }
 
-  /** Takes a later roster of the same request term. */
+  /** Whether a later roster of the routing term leaves this node a guest of the same host. */
+  boolean lastsInto(Roster roster) {
+    return Hosts.of(roster).hostOf(seat.self).equals(host);
+  }
+
   void adopt(Seat next) {
     seat = next;
   }
@@ -67,9 +72,8 @@ final class GuestRuntime implements HostedCluster.Outbox {
   }
 
   void receive(NodeId from, Envelope envelope, WireReader in) {
-    require(from.equals(host), "its sender is not this node's host");
     require(envelope == Envelope.HOSTING, "it is not for a node that owns no shard");
-    if (session != null) {
+    if (session != null && from.equals(host)) {
       session.receive(in);
       if (session.isEnded()) {
         endSession();

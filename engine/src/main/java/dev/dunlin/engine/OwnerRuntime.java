@@ -39,15 +39,17 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * What an owner does for gateways, in one {@linkplain Roster#requests request term}: it is the
- * {@link Cluster} of its own gateway, hosts its guests, relays and answers requests, and paces
- * builds. What it has in flight is dropped with it, and the gateways ask again.
+ * What an owner does for gateways, in one routing term: it is the {@link Cluster} of its own
+ * gateway, hosts its guests, relays and answers requests, and paces builds.
+ *
+ * <p>A new {@linkplain Roster#requests request term} drops the requests, and the gateways send those
+ * again. The write route, the feeds and the guests' sessions go on, since they pass no other owner.
  */
 final class OwnerRuntime implements Cluster {
-  /** That of the roster with which it began. Later ones of the term have the same owners. */
-  private final Seat seat;
+  /** That of its first roster in the request term. Later ones have the same owners. */
+  private Seat seat;
 
-  private final Grid grid;
+  private Grid grid;
   private final Environment environment;
   private final LocalShards localShards;
   private final Gateway.Events gateway;
@@ -67,6 +69,7 @@ final class OwnerRuntime implements Cluster {
 
   private Level loggedLevel = Level.V5;
   private boolean hasBegunRenumbering;
+  private boolean mustResend;
 
   OwnerRuntime(
       Seat seat, NodeParts parts, Epochs epochs, StepTimer steps, LocalShards.Listener run) {
@@ -114,14 +117,20 @@ final class OwnerRuntime implements Cluster {
             this::log);
   }
 
-  /** Takes a later roster of the term, in which guests may have come and gone. */
+  /** Takes a later roster of the routing term, in which guests and owners may have changed. */
   void adopt(Seat next) {
-
+    newest = next;
     for (NodeId guest : departures.adopt(next.roster)) {
       host.left(guest);
       requests.forget(guest);
     }
-    newest = next;
+    if (next.roster.requests() != seat.roster.requests()) {
+      seat = next;
+      grid = new Grid(next.roster);
+      requests.dropAll();
+      host.haveGuestsResend();
+      mustResend = true;
+    }
   }
 
   /** A message to or from this node may be lost. */
@@ -314,7 +323,8 @@ final class OwnerRuntime implements Cluster {
   @Override
   public void log(Command.ControlRecord controlRecord) {
     ShardId shard = localShards.owned().getFirst().id();
-    requests.handle(new Message.Append(shard, new Bytes(controlRecord.encode())));
+    epochs.closer().append(shard, controlRecord.encode(), () -> false);
+    run.queueTurn();
   }
 
   private void forward(NodeId to, byte[] message) {
@@ -367,14 +377,15 @@ final class OwnerRuntime implements Cluster {
 
   /** Takes a feed's round. */
   void fed(int route, long epoch, List<Section> sections) {
-    // Only the skip says which versions are in doubt. Subscribers then fetch what they missed.
-    if (!Renumbering.isDue(seat.roster, epochCatalog().catalog().numbering())) {
-      gateway.fed(route, epoch, host.share(route, epoch, sections));
-    }
+    gateway.fed(route, epoch, host.share(route, epoch, sections));
   }
 
   /** Call in each turn, after the epochs have advanced. */
   void advance() {
+    if (mustResend) {
+      mustResend = false;
+      gateway.requestsLost();
+    }
     if (openEpochs.advance()) {
       gateway.inquiryAnswered();
     }
@@ -396,7 +407,7 @@ final class OwnerRuntime implements Cluster {
   }
 
   /**
-   * A guest's messages go under its own roster, so that no owner takes one before it knows that.
+   * A guest's messages go under its own roster at least, so that no owner takes one before it knows that.
    */
   private final class FromHost implements Host.Outbox {
     @Override
@@ -413,7 +424,7 @@ final class OwnerRuntime implements Cluster {
       if (owner.equals(seat.self)) {
         requests.handle(requests.vetted(request));
       } else {
-        forward(owner, Seat.sealFor(owner, request, request.roster()));
+        forward(owner, Seat.sealFor(owner, request, Math.max(request.roster(), seat.roster.number())));
       }
     }
 
@@ -425,7 +436,7 @@ final class OwnerRuntime implements Cluster {
     @Override
     public void broadcast(Message.Ask ask, long roster) {
       var _ = requests.vetted(ask);
-      spread(ask, Envelope.BROADCAST.seal(roster, ask::write));
+      spread(ask, Envelope.BROADCAST.seal(Math.max(roster, seat.roster.number()), ask::write));
     }
   }
 }

@@ -57,6 +57,7 @@ final class Requests {
   /** Gateways bound what they have under way, and so this. */
   private final List<Held> held = new ArrayList<>();
 
+  private long termCount;
   private boolean abandoned;
 
   Requests(
@@ -86,6 +87,13 @@ final class Requests {
 
   void abandon() {
     abandoned = true;
+  }
+
+  /** A request term has ended, so every gateway sends again what has no answer. */
+  void dropAll() {
+    termCount++;
+    epochs.closer().forgetReservations();
+    localShards.ownedWorkers().forEach(worker -> worker.reads().dropAll());
   }
 
   /** Gives up what a guest that has left was waiting for. */
@@ -141,10 +149,11 @@ final class Requests {
   }
 
   void handle(Message message) {
-    handle(message, () -> false);
+    long term = termCount;
+    handle(message, () -> termCount != term);
   }
 
-  /** {@code isVoid} tells whether its sender has left. */
+  /** {@code isVoid} tells whether its term has ended, or its sender has left. */
   private void handle(Message message, BooleanSupplier isVoid) {
     if (isVoid.getAsBoolean()) {
       return;
@@ -152,14 +161,14 @@ final class Requests {
     Closer closer = epochs.closer();
     switch (message) {
       case Message.FromGuest(NodeId guest, long roster, Message request) ->
-          handle(request, () -> departures.hasLeft(guest, roster));
+          handle(request, () -> isVoid.getAsBoolean() || departures.hasLeft(guest, roster));
       case Message.Append append -> {
         closer.append(append.shard(), append.command().array(), isVoid);
         run.queueTurn();
       }
       // Only a shard that has its state knows how wide its rows are.
       case Message.Offer offer ->
-          when(isVoid, () -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer));
+          when(isVoid, () -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer, isVoid));
       case Message.Reserve reserve ->
           when(
               isVoid,
@@ -234,13 +243,13 @@ final class Requests {
     }
   }
 
-  private void takeOrPostpone(Message.Offer offer) {
+  private void takeOrPostpone(Message.Offer offer, BooleanSupplier isVoid) {
     if (localShards
         .worker(offer.append().shard())
         .writes()
         .takesUntried(
             offer.table(), offer.rowBytesMax(), localShards.catalogHistory().epochCatalog())) {
-      handle(offer.append());
+      handle(offer.append(), isVoid);
     } else {
       run.reply(offer.gateway(), new Message.Written(offer.ticket(), new Outcome.Postponed()));
     }

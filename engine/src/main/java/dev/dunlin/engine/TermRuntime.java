@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.gateway.hosting.Host;
 import dev.dunlin.engine.replica.epoch.Takeovers;
 import static java.util.Objects.requireNonNull;
 
@@ -47,8 +48,7 @@ import org.jspecify.annotations.Nullable;
  * or can at least be read. It joins the log, the trees and the shards' workers. What it has in
  * flight is dropped with it, and the next term sends again what some shard lacks.
  *
- * <p>The runner is an owner or a spare. An owner also has an {@link OwnerRuntime} for each request
- * term. A spare may become the owner within the routing term.
+ * <p>The runner is an owner or a spare. An owner also has an {@link OwnerRuntime}. A spare may become the owner within the routing term.
  */
 final class TermRuntime implements LocalShards.Listener {
   /** What it asks of its node. */
@@ -78,7 +78,7 @@ final class TermRuntime implements LocalShards.Listener {
   /** Where its first shard is among those of the owner. */
   private final int firstIndex;
 
-  private long requests;
+  private Seat seat;
   private @Nullable OwnerRuntime owner;
   private @Nullable Spare spare;
 
@@ -98,7 +98,7 @@ final class TermRuntime implements LocalShards.Listener {
     observer = environment.observer();
     localShards = parts.localShards();
     routing = seat.roster.routing();
-    requests = seat.roster.requests();
+    this.seat = seat;
     shards = runningShards();
     Shard first = seat.ring.shard(shards.getFirst());
     firstIndex = seat.ring.ownedBy(first.owner()).indexOf(first);
@@ -172,17 +172,15 @@ final class TermRuntime implements LocalShards.Listener {
     if (isPromoted && !promote(next, inheritance.orElseThrow())) {
       return false;
     }
-    if (requests != next.roster.requests()) {
-      requests = next.roster.requests();
-      if (owner != null) {
-        owner.abandon();
-        localShards.ownedWorkers().forEach(worker -> worker.reads().dropAll());
-      }
-      owner = spare == null ? new OwnerRuntime(next, parts, epochs, steps, this) : null;
-      trees.askNow();
-    } else if (owner != null) {
+    if (owner != null) {
       owner.adopt(next);
+    } else if (isPromoted) {
+      owner = new OwnerRuntime(next, parts, epochs, steps, this);
     }
+    if (seat.roster.requests() != next.roster.requests()) {
+      trees.askNow();
+    }
+    seat = next;
     return true;
   }
 
@@ -304,6 +302,23 @@ final class TermRuntime implements LocalShards.Listener {
       for (LocalShard localShard : localShards.owned()) {
         localShard.deliver(route, epoch, byShard.get(index++));
       }
+    }
+  }
+
+  /**
+   * Takes a feed's round. A spare's host passes that on too, so the spare takes it only if it is
+   * sure of it: the rows for this node come here, and the catalog says what the route carries.
+   */
+  private void fed(int route, long epoch, List<Section> sections) {
+    // Only the skip says which versions are in doubt. Subscribers then fetch what they missed.
+    if (Renumbering.isDue(seat.roster, numbering())) {
+      return;
+    }
+    if (owner != null) {
+      owner.fed(route, epoch, sections);
+    } else if (seat.roster.homeOf(seat.self).id().equals(shards.getFirst())
+        && localShards.catalogHistory().current() > epoch) {
+      parts.gateway().fed(route, epoch, Host.partOf(seat.self, sections));
     }
   }
 
@@ -477,8 +492,8 @@ final class TermRuntime implements LocalShards.Listener {
                   .formatted(shard.number()));
         }
         queueTurn();
-      } else if (owner != null) {
-        owner.fed(route, epoch, delivery.forNode());
+      } else {
+        fed(route, epoch, delivery.forNode());
       }
     }
   }

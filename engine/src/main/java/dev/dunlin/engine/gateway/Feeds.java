@@ -153,9 +153,11 @@ final class Feeds {
   }
 
   void arrive(int route, long epoch, List<Section> sections) {
-    IntObjectHashMap<List<Tagged>> changes = FeedExchangeMessages.open(epoch, sections);
+    // A spare gets most rounds twice.
+    IntObjectHashMap<List<Tagged>> changes = null;
     for (Feed feed : feedsByRoute().getOrDefault(route, List.of())) {
       if (feed.comesBy(route, epoch)) {
+        changes = changes == null ? FeedExchangeMessages.open(epoch, sections) : changes;
         feed.arrive(epoch, changes.getOrDefault(feed.origin.number(), List.of()), unsureThrough);
       }
     }

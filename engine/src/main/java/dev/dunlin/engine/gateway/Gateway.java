@@ -255,6 +255,16 @@ public final class Gateway extends CompositeDatabase {
       backups.lost();
     }
 
+    /** The same of requests to shards alone. The write route and the feeds have lost nothing. */
+    public void requestsLost() {
+      if (context.cluster() != null) {
+        backups.lost();
+        scatterGather.resend();
+        definitions.resend();
+        writes.resendPieces();
+      }
+    }
+
     public WriteBatcher writers() {
       return writes.batcher();
     }

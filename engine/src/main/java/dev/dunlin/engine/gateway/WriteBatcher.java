@@ -120,6 +120,10 @@ public final class WriteBatcher implements WriteRoute.Writers {
     return true;
   }
 
+  boolean has(PendingWrite write) {
+    return waiting.contains(write) || sentIn.containsKey(write);
+  }
+
   /** Forgets a write, and says whether it had it. */
   boolean withdraw(PendingWrite write) {
     if (waiting.remove(write)) {

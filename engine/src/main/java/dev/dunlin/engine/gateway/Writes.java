@@ -164,14 +164,23 @@ final class Writes {
     }
   }
 
-  /** Pieces keep their names, so one that was logged before is not applied again. */
   void resend() {
     stalls.resumed(requireNonNull(gatewayContext.cluster()).openEpoch());
     writeAdmission.allowBacklog(gatewayContext.nowMillis());
+    resend(List.copyOf(pending));
+  }
+
+  /** The same for all but the writes that are on the route. */
+  void resendPieces() {
+    resend(pending.stream().filter(write -> !phases.batcher.has(write)).toList());
+  }
+
+  /** Pieces keep their names, so one that was logged before is not applied again. */
+  private void resend(List<PendingWrite> writes) {
     registrations.resend();
     paused.clear();
     phases.strays.clear();
-    for (PendingWrite write : List.copyOf(pending)) {
+    for (PendingWrite write : writes) {
       write.queuedAtMillis = gatewayContext.nowMillis();
       write.mayBeUnheard = write.mayBeLogged;
       if (write.attempt != null && write.attempt.isDeciding()) {

@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import java.util.OptionalLong;
+import dev.dunlin.engine.api.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -67,10 +69,14 @@ class TakeoversTest {
   void aFreshReadThroughTheDeposedOwnerHasEverySavedWrite(boolean isOnGuest) {
     Machine reader = isOnGuest ? machine(shard.group().getLast()) : owner;
     deafen();
+    // Or it would have the barriers from its own trees.
+    process(reader).hold(TakeoversTest::isOfEpochs);
     assertSaved(putFor(bystander, SECOND / 2));
     CompletableFuture<Database.Answer> read = console.startRead(on(reader), "SELECT * FROM t", 0);
     console.scheduler.runFor(100 * MILLI);
     letHear();
+    console.scheduler.runFor(100 * MILLI);
+    process(reader).hold(_ -> false);
 
     assertThat(console.await(read).rows().size()).isEqualTo(rowCount);
   }
@@ -131,6 +137,42 @@ class TakeoversTest {
   }
 
   @Test
+  void aSubscriberOnASpareGetsVersionsWhileItsHostIsPaused() {
+    Database spare = on(machine(shard.group().getLast()));
+    Subscription subscription =
+        spare.subscribe(spare.catalog().find("t").orElseThrow(), OptionalLong.empty(), true, 0);
+    long seenCount = console.await(subscription.next()).rows().size();
+    process(owner).pause();
+    assertSaved(putFor(bystander, SECOND / 4));
+
+    while (seenCount < rowCount) {
+      seenCount += console.await(subscription.next()).rows().size();
+    }
+    assertThat(cluster.rosters().newest().number()).isEqualTo(roster.number());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDeathOfAnOwnerInterruptsOnlyTheRequestsOfOtherGateways(boolean isOnGuest) {
+    Machine gateway = isOnGuest ? machine(roster.shards().getFirst().group().getLast()) : bystander;
+    assertSaved(putFor(gateway, SECOND / 4));
+    process(owner).pause();
+    CompletableFuture<Database.Answer> read = console.startRead(on(gateway), "SELECT * FROM t", 0);
+    List<CompletableFuture<?>> calls = new ArrayList<>(List.of(read));
+    for (int number = 1; number <= 16; number++) {
+      String insert = "INSERT INTO t VALUES (%d, 0) ON CONFLICT DO NOTHING".formatted(rowCount++);
+      calls.add(console.startWrite(on(gateway), number, insert));
+    }
+    calls.addAll(putFor(gateway, SECOND / 4));
+    cluster.stop(owner, Cluster.Ending.KILL);
+
+    assertThat(console.scheduler.runUntil(() -> !on(gateway).status().ready(), 2 * SECOND)).isFalse();
+    assertSaved(calls);
+    assertThat(cluster.rosters().newest().requests()).isGreaterThan(roster.requests());
+    assertThat(console.countRows(on(gateway), "SELECT * FROM t")).isEqualTo(rowCount);
+  }
+
+  @Test
   void slowDisksEverywhereSoonStopCausingTakeovers() {
     cluster.machines().forEach(machine -> machine.log().addLag(120 * MILLI));
     assertSaved(putFor(bystander, 5 * SECOND));
@@ -175,7 +217,11 @@ class TakeoversTest {
   }
 
   private void deafen() {
-    process(owner).hold(message -> message[0] == LOG_TAG || message[0] == TREE_TAG);
+    process(owner).hold(TakeoversTest::isOfEpochs);
+  }
+
+  private static boolean isOfEpochs(byte[] message) {
+    return message[0] == LOG_TAG || message[0] == TREE_TAG;
   }
 
   private void letHear() {

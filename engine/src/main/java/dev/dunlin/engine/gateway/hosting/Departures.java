@@ -43,6 +43,10 @@ public final class Departures {
     return seatedUnder <= servedUntil.getOrDefault(guest, -1L);
   }
 
+  long requestTerm() {
+    return roster.requests();
+  }
+
   Hosts hosts() {
     return hosts;
   }

@@ -62,6 +62,7 @@ final class Guest {
   /** The last that it was sent. */
   private @Nullable HostStatus status;
 
+  private int owedResends;
   private boolean awaitsStatus;
   private final Deque<Proof> proofs = new ArrayDeque<>();
   private long provenCount;
@@ -189,6 +190,21 @@ final class Guest {
     if (isServing() && sendBarriers()) {
       var _ = link.send(message::write);
     }
+  }
+
+  void askToResend() {
+    if (isServing()) {
+      owedResends++;
+      answer(new ToGuest.Resend());
+    }
+  }
+
+  boolean owesResend() {
+    return owedResends > 0;
+  }
+
+  void resends() {
+    owedResends--;
   }
 
   void askNote(Message.Ask ask, Consumer<Optional<Batch>> reader) {

@@ -77,6 +77,9 @@ public final class Host implements Gateways {
   /** Its guests at the start of the term, until each has attached or left. */
   private final Set<NodeId> unaware;
 
+  /** A session from before this one was with an earlier host. */
+  private final long firstRoster;
+
   private boolean isReadingCheckpoint;
   private volatile boolean abandoned;
 
@@ -99,6 +102,7 @@ public final class Host implements Gateways {
     this.cluster = cluster;
     this.steps = steps;
     catalogHistory = localShards.catalogHistory();
+    firstRoster = departures.requestTerm();
     unaware = new HashSet<>(departures.hosts().guestsOf(self));
   }
 
@@ -133,6 +137,11 @@ public final class Host implements Gateways {
     }
   }
 
+  /** A request term has ended, and any request or reply may be lost. */
+  public void haveGuestsResend() {
+    guests.values().forEach(Guest::askToResend);
+  }
+
   public void receive(NodeId from, WireReader in) {
     long session = in.readLong();
     if (session > lastSessions.getOrDefault(from, 0L)) {
@@ -156,6 +165,7 @@ public final class Host implements Gateways {
     endSession(node);
     lastSessions.put(node, session);
     if (departures.hosts().hostOf(node).equals(self)
+        && HostLink.rosterOf(session) >= firstRoster
         && !departures.hasLeft(node, HostLink.rosterOf(session))) {
       guests.put(
           node,
@@ -194,6 +204,9 @@ public final class Host implements Gateways {
           guest.answer(new ToGuest.Returned(writes.batch()));
         }
       }
+      case ToHost.Resending _ -> guest.resends();
+      // It is of the last request term, and is sent again.
+      case ToHost.Request _, ToHost.Broadcast _ when guest.owesResend() -> {}
       case ToHost.Request(ShardId shard, Message request) ->
           out.sendToOwner(shard, new Message.FromGuest(guest.node, roster, request));
       case ToHost.Broadcast(Message.Ask ask) -> out.broadcast(ask, roster);
@@ -244,7 +257,8 @@ public final class Host implements Gateways {
     return partOf(self, sections);
   }
 
-  private static List<Section> partOf(NodeId node, List<Section> sections) {
+  /** The sections that are for one node. */
+  public static List<Section> partOf(NodeId node, List<Section> sections) {
     Section.Target target = new Section.ToNode(node);
     return sections.stream().filter(each -> each.target().equals(target)).toList();
   }

@@ -194,6 +194,10 @@ public final class HostedCluster implements Cluster {
       case ToGuest.Answered answered -> batches.answered(answered);
       case ToGuest.Returned(long batch) -> batches.returned(batch);
       case ToGuest.CutOff(long batch) -> batches.cutOff(batch);
+      case ToGuest.Resend _ -> {
+        send(new ToHost.Resending());
+        gateway.requestsLost();
+      }
       case ToGuest.Reply(Bytes encoded) -> {
         if (!(Message.read(new WireReader(encoded.array())) instanceof Message.Reply reply)) {
           throw new MalformedException("it is not for a node that owns no shard");

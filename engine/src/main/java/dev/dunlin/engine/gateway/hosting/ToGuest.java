@@ -55,6 +55,9 @@ sealed interface ToGuest {
   /** Another replica has closed the epoch, perhaps without this batch. It is to be sent again. */
   record CutOff(long batch) implements ToGuest {}
 
+  /** A request term has ended. The host drops the guest's requests until it has answered this. */
+  record Resend() implements ToGuest {}
+
   /** An encoded {@link Message.Reply}, which the host passes on unread. */
   record Reply(Bytes message) implements ToGuest {}
 
@@ -94,6 +97,7 @@ sealed interface ToGuest {
               .writeList(unusual, SectionCodec::write);
       case Returned(long batch) -> out.writeByte(7).writeLong(batch);
       case CutOff(long batch) -> out.writeByte(9).writeLong(batch);
+      case Resend _ -> out.writeByte(10);
       case Reply(Bytes message) -> out.writeByte(8).writeBytes(message.array());
     }
   }
@@ -122,6 +126,7 @@ sealed interface ToGuest {
       case 7 -> new Returned(in.readLong());
       case 8 -> new Reply(new Bytes(in.readBytes()));
       case 9 -> new CutOff(in.readLong());
+      case 10 -> new Resend();
       default -> throw new MalformedException("unknown kind of message for a guest " + tag);
     };
   }

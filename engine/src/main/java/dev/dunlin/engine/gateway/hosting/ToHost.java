@@ -45,6 +45,9 @@ sealed interface ToHost {
 
   record Broadcast(Message.Ask ask) implements ToHost {}
 
+  /** Answers {@link ToGuest.Resend}, and is followed by all requests that have no answer. */
+  record Resending() implements ToHost {}
+
   record WantVersion(long version) implements ToHost {}
 
   record WantSafeCut(long epochMin) implements ToHost {}
@@ -74,6 +77,7 @@ sealed interface ToHost {
               .writeList(writes.rows(), SectionCodec::write);
       case WantVersion(long version) -> out.writeByte(3).writeLong(version);
       case WantSafeCut(long epochMin) -> out.writeByte(4).writeLong(epochMin);
+      case Resending _ -> out.writeByte(11);
       case WantDiskForDeletes _ -> out.writeByte(5);
       case Log log -> out.writeByte(6).writeBytes(log.controlRecord().encode());
       case Note(Batch rows) -> BatchCodec.write(rows, out.writeByte(7));
@@ -109,6 +113,7 @@ sealed interface ToHost {
       case 8 -> new Inquiry(in.readBoolean());
       case 9 -> new Request(new ShardId(in.readInt()), Message.read(in));
       case 10 -> new Broadcast(Message.readQuestion(in));
+      case 11 -> new Resending();
       default -> throw new MalformedException("unknown kind of message for a host " + tag);
     };
   }

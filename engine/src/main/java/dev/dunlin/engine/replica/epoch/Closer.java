@@ -38,7 +38,7 @@ public final class Closer {
   private final WriteRoute writeRoute;
   private final Gateways gateways;
   final HorizonSteps horizons;
-  private final Reservations reservations = new Reservations();
+  private Reservations reservations = new Reservations();
 
   private int piecesSinceClose;
 
@@ -168,6 +168,11 @@ public final class Closer {
   /** A guest has left, and will release nothing. */
   public void forget(NodeId gateway) {
     reservations.forget(gateway);
+  }
+
+  /** All commits start over, and some of their gateways may be gone. */
+  public void forgetReservations() {
+    reservations = new Reservations();
   }
 
   void callForCutIfDue() {

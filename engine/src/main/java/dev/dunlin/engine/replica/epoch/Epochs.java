@@ -91,7 +91,7 @@ public final class Epochs {
   /** Null on an owner. */
   private @Nullable Spare spare;
 
-  /** The epoch that was open when it first led its logs in this request term. */
+  /** The epoch that was open when it first led its logs as their owner. */
   private long firstOwnEpoch;
 
   /** A spare has sent no part from its log, and no answer, for some epochs up to this one. */
@@ -151,7 +151,7 @@ public final class Epochs {
     return new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
   }
 
-  /** A request term begins on an owner. What the last one has not logged is dropped. */
+  /** It begins to serve gateways, as an owner. */
   public void serve(Gateways next) {
     gateways = next;
     writeRoute.serve(next);
@@ -235,7 +235,7 @@ public final class Epochs {
   }
 
   /**
-   * Whether it is live, and no write of an earlier request term is still on the write route, where
+   * Whether it is live, and no write that an earlier owner took is still on the write route, where
    * a later one could pass it.
    */
   public boolean mayServe() {

@@ -158,10 +158,8 @@ public final class WriteRoute {
     firstEpoch = epoch + 1;
   }
 
-  /** A request term has begun, and the gateways have given up the answers of the last. */
   void serve(Gateways next) {
     gateways = next;
-    cutOff.clear();
   }
 
   /** A spare may have missed some of these rounds, and owes nobody an answer. */
