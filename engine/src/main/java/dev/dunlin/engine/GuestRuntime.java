@@ -1,6 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.overlay.Roster;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.NodeId;
@@ -12,6 +11,7 @@ import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.gateway.hosting.HostedCluster;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.overlay.Hosts;
+import dev.dunlin.overlay.Roster;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

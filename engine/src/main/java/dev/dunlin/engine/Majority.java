@@ -21,9 +21,10 @@ import java.util.function.Supplier;
  * <p>Past one hop, a {@link RollCall} from every node would swamp the links. Barriers serve there:
  * a log closes an epoch only once this node's log has closed the last, and a quorum of its keepers
  * syncs that close. Which keepers is not known, so they are counted as few as they could be, and an
- * owner counts only if it has sent its part of the barrier itself. A guest's host stands in for it, from the moment that it has heard the guest. The write
- * route shows the same an epoch sooner: its answers count the owners that have this node's rows,
- * and their guests that have that epoch's barrier.
+ * owner counts only if it has sent its part of the barrier itself. A guest's host stands in for it,
+ * from the moment that it has heard the guest. The write route shows the same an epoch sooner: its
+ * answers count the owners that have this node's rows, and their guests that have that epoch's
+ * barrier.
  */
 final class Majority {
   private final RollCall rollCall;
@@ -61,7 +62,8 @@ final class Majority {
   /**
    * Gives the test.
    *
-   * @param openEpoch asks for an epoch that the log of this node or its host had open after this call
+   * @param openEpoch asks for an epoch that the log of this node or its host had open after this
+   *     call
    * @param heardCount how many members a round of the write route has shown to have heard from this
    *     node since this call
    */

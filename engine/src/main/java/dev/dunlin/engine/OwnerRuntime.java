@@ -1,8 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.replica.resident.LocalShard;
-import dev.dunlin.engine.gateway.hosting.OpenEpochs;
-import java.util.concurrent.CompletableFuture;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -19,6 +16,7 @@ import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.gateway.hosting.Departures;
 import dev.dunlin.engine.gateway.hosting.Host;
 import dev.dunlin.engine.gateway.hosting.HostStatus;
+import dev.dunlin.engine.gateway.hosting.OpenEpochs;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
@@ -28,6 +26,7 @@ import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.epoch.Epochs;
 import dev.dunlin.engine.replica.epoch.WriteRoute;
+import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
 import dev.dunlin.engine.waits.StepTimer;
@@ -35,6 +34,7 @@ import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Level;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -42,8 +42,9 @@ import java.util.function.Consumer;
  * What an owner does for gateways, in one routing term: it is the {@link Cluster} of its own
  * gateway, hosts its guests, relays and answers requests, and paces builds.
  *
- * <p>A new {@linkplain Roster#requests request term} drops the requests, and the gateways send those
- * again. The write route, the feeds and the guests' sessions go on, since they pass no other owner.
+ * <p>A new {@linkplain Roster#requests request term} drops the requests, and the gateways send
+ * those again. The write route, the feeds and the guests' sessions go on, since they pass no other
+ * owner.
  */
 final class OwnerRuntime implements Cluster {
   /** That of its first roster in the request term. Later ones have the same owners. */
@@ -102,7 +103,16 @@ final class OwnerRuntime implements Cluster {
     epochs.serve(host);
     requests =
         new Requests(
-            seat.self, grid, environment, localShards, epochs, gateway, host, departures, this, run);
+            seat.self,
+            grid,
+            environment,
+            localShards,
+            epochs,
+            gateway,
+            host,
+            departures,
+            this,
+            run);
     ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
     backfillCoordinator =
         new BackfillCoordinator(
@@ -407,7 +417,8 @@ final class OwnerRuntime implements Cluster {
   }
 
   /**
-   * A guest's messages go under its own roster at least, so that no owner takes one before it knows that.
+   * A guest's messages go under its own roster at least, so that no owner takes one before it knows
+   * that.
    */
   private final class FromHost implements Host.Outbox {
     @Override
@@ -424,7 +435,8 @@ final class OwnerRuntime implements Cluster {
       if (owner.equals(seat.self)) {
         requests.handle(requests.vetted(request));
       } else {
-        forward(owner, Seat.sealFor(owner, request, Math.max(request.roster(), seat.roster.number())));
+        forward(
+            owner, Seat.sealFor(owner, request, Math.max(request.roster(), seat.roster.number())));
       }
     }
 

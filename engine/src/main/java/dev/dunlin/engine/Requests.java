@@ -1,6 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.gateway.Cluster;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Lists;
@@ -9,6 +8,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.gateway.hosting.Departures;
 import dev.dunlin.engine.gateway.hosting.Host;
@@ -168,7 +168,10 @@ final class Requests {
       }
       // Only a shard that has its state knows how wide its rows are.
       case Message.Offer offer ->
-          when(isVoid, () -> epochs.canAnswer(offer.append().shard()), () -> takeOrPostpone(offer, isVoid));
+          when(
+              isVoid,
+              () -> epochs.canAnswer(offer.append().shard()),
+              () -> takeOrPostpone(offer, isVoid));
       case Message.Reserve reserve ->
           when(
               isVoid,

@@ -1,7 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.gateway.hosting.Host;
-import dev.dunlin.engine.replica.epoch.Takeovers;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Lists;
@@ -13,6 +11,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.gateway.hosting.Host;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.engine.machine.protocol.Routes;
@@ -21,6 +20,7 @@ import dev.dunlin.engine.replica.epoch.CpuLoad;
 import dev.dunlin.engine.replica.epoch.Epochs;
 import dev.dunlin.engine.replica.epoch.Pace;
 import dev.dunlin.engine.replica.epoch.Sizing;
+import dev.dunlin.engine.replica.epoch.Takeovers;
 import dev.dunlin.engine.replica.epoch.Timeline;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * or can at least be read. It joins the log, the trees and the shards' workers. What it has in
  * flight is dropped with it, and the next term sends again what some shard lacks.
  *
- * <p>The runner is an owner or a spare. An owner also has an {@link OwnerRuntime}. A spare may become the owner within the routing term.
+ * <p>The runner is an owner or a spare. An owner also has an {@link OwnerRuntime}. A spare may
+ * become the owner within the routing term.
  */
 final class TermRuntime implements LocalShards.Listener {
   /** What it asks of its node. */

@@ -1,25 +1,27 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the cluster what a late node cannot know, and asks again after an outage. For the event loop.
+ * Asks the cluster what a late node cannot know, and asks again after an outage. For the event
+ * loop.
  */
 final class Inquiries {
   private static final class Inquiry<T> {
     final Function<Cluster, CompletableFuture<T>> question;
- final CompletableFuture<T> result = new CompletableFuture<>();
+    final CompletableFuture<T> result = new CompletableFuture<>();
     final long sinceMillis;
     final boolean isForWrite;
     @Nullable Cluster askedOf;
     CompletableFuture<T> answer = new CompletableFuture<>();
 
-    Inquiry(Function<Cluster, CompletableFuture<T>> question, long sinceMillis, boolean isForWrite) {
- this.question = question;
+    Inquiry(
+        Function<Cluster, CompletableFuture<T>> question, long sinceMillis, boolean isForWrite) {
+      this.question = question;
       this.sinceMillis = sinceMillis;
       this.isForWrite = isForWrite;
     }
@@ -33,7 +35,8 @@ final class Inquiries {
   }
 
   /** It waits through an outage for as long as a write would, or else a read. */
-  <T> CompletableFuture<T> ask(Function<Cluster, CompletableFuture<T>> question, boolean isForWrite) {
+  <T> CompletableFuture<T> ask(
+      Function<Cluster, CompletableFuture<T>> question, boolean isForWrite) {
     Inquiry<T> inquiry = new Inquiry<>(question, context.nowMillis(), isForWrite);
     if (!leaves(inquiry)) {
       waiting.add(inquiry);

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.overlay.Roster;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -15,6 +14,7 @@ import dev.dunlin.engine.machine.protocol.Outcome;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.engine.machine.shard.Conflicts;
 import dev.dunlin.engine.replica.epoch.Sizing;
+import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.StagingTable;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
@@ -250,18 +250,16 @@ final class WritePhases {
   }
 
   /**
-   * How long a commit may keep an epoch open for everybody. Where there are guests, any
-   * node may stall and hold up nothing else. So a small commit gets little time at first, and twice as much after each lost attempt.
+   * How long a commit may keep an epoch open for everybody. Where there are guests, any node may
+   * stall and hold up nothing else. So a small commit gets little time at first, and twice as much
+   * after each lost attempt.
    */
   private long holdMillisFor(PendingWrite write) {
     Roster roster = gatewayContext.place().ring().roster();
-    if (!roster.hasGuests()
-        || write.weight() > LIGHT_BYTES
-        || write.kind.sealing().isPresent()) {
+    if (!roster.hasGuests() || write.weight() > LIGHT_BYTES || write.kind.sealing().isPresent()) {
       return Message.Reserve.HOLD_MILLIS_MAX;
     }
-    long firstMillis =
-        Sizing.epochMillis(roster) + FIRST_HOLD_MILLIS;
+    long firstMillis = Sizing.epochMillis(roster) + FIRST_HOLD_MILLIS;
     return Math.min(
         Message.Reserve.HOLD_MILLIS_MAX, firstMillis << Math.min(write.lostAttempts, Short.SIZE));
   }

@@ -141,7 +141,8 @@ class LateGuestsTest {
 
   @Test
   void itsOwnWritesTellWhatTheyWaitFor() {
-    cluster.network().begin(lateness);
+    // A link that loses messages may time out at any moment, and the writes then wait for that.
+    guest.process().orElseThrow().hold(LateGuestsTest::isData);
     var _ = on(guest).write(nextRow(guest, ""), on(guest).caller().recheckedBy(() -> {}));
     var _ = on(guest).write(nextRow(guest, ""));
     console.scheduler.runFor(SECOND / 2);

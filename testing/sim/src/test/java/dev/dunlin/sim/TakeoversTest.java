@@ -1,13 +1,12 @@
 package dev.dunlin.sim;
 
-import java.util.OptionalLong;
-import dev.dunlin.engine.api.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -18,6 +17,7 @@ import dev.dunlin.sim.world.NodeProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -58,7 +58,8 @@ class TakeoversTest {
     assertThat(leaders()).as("the owner has heard nothing").hasSize(2);
 
     letHear();
-    console.awaitUntil(() -> leaders().equals(List.of(owner)) && process(owner).takeoverCount() > 0);
+    console.awaitUntil(
+        () -> leaders().equals(List.of(owner)) && process(owner).takeoverCount() > 0);
     assertSaved(putFor(owner, SECOND / 2));
     assertThat(console.countRows(on(owner), "SELECT * FROM t")).isEqualTo(rowCount);
     assertThat(cluster.rosters().newest().number()).isEqualTo(roster.number());
@@ -85,14 +86,19 @@ class TakeoversTest {
   void theDeposedOwnerJudgesNoTrialByOldRows() {
     long first = rowCount;
     assertSaved(putFor(bystander, SECOND / 4));
-    String keys = LongStream.range(first, rowCount).mapToObj(id -> "(" + id + ", 0)").collect(Collectors.joining(", "));
+    String keys =
+        LongStream.range(first, rowCount)
+            .mapToObj(id -> "(" + id + ", 0)")
+            .collect(Collectors.joining(", "));
     deafen();
     rowCount = first;
     assertSaved(putFor(bystander, SECOND / 4, 1));
 
     CompletableFuture<Database.Saved> division =
         console.startWrite(
-            on(owner), 2, "INSERT INTO t VALUES " + keys + " ON CONFLICT (id) DO UPDATE SET n = 10 / t.n");
+            on(owner),
+            2,
+            "INSERT INTO t VALUES " + keys + " ON CONFLICT (id) DO UPDATE SET n = 10 / t.n");
     console.scheduler.runFor(100 * MILLI);
     letHear();
 
@@ -166,7 +172,8 @@ class TakeoversTest {
     calls.addAll(putFor(gateway, SECOND / 4));
     cluster.stop(owner, Cluster.Ending.KILL);
 
-    assertThat(console.scheduler.runUntil(() -> !on(gateway).status().ready(), 2 * SECOND)).isFalse();
+    assertThat(console.scheduler.runUntil(() -> !on(gateway).status().ready(), 2 * SECOND))
+        .isFalse();
     assertSaved(calls);
     assertThat(cluster.rosters().newest().requests()).isGreaterThan(roster.requests());
     assertThat(console.countRows(on(gateway), "SELECT * FROM t")).isEqualTo(rowCount);
@@ -205,7 +212,8 @@ class TakeoversTest {
     Relation.Table table = (Relation.Table) on(machine).catalog().find("t").orElseThrow();
     List<CompletableFuture<Database.Saved>> answers = new ArrayList<>();
     for (long passed = 0; passed < micros; passed += 7 * MILLI) {
-      Mutation row = new Mutation.Put(new BatchBuilder(table.types(), 1).add(1, rowCount++, n).build());
+      Mutation row =
+          new Mutation.Put(new BatchBuilder(table.types(), 1).add(1, rowCount++, n).build());
       answers.add(on(machine).write(new Database.Write(Optional.empty(), table, row, false)));
       console.scheduler.runFor(7 * MILLI);
     }

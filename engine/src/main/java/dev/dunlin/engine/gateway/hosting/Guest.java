@@ -1,8 +1,5 @@
 package dev.dunlin.engine.gateway.hosting;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.concurrent.CompletableFuture;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
@@ -15,9 +12,12 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -233,7 +233,8 @@ final class Guest {
           new ToGuest.Barrier(
               nextBarrier,
               catalogHistory.barrierOf(nextBarrier).orElseThrow(),
-              catalogHistory.digestAt(nextBarrier + 1).orElseThrow(), majorityEpoch.getAsLong()));
+              catalogHistory.digestAt(nextBarrier + 1).orElseThrow(),
+              majorityEpoch.getAsLong()));
     }
     return true;
   }

@@ -38,8 +38,8 @@ import java.util.function.Consumer;
  * trees have for them, and passes on their writes, requests and clocks. The other end is a {@link
  * HostedCluster}.
  *
- * <p>Nothing here waits for a guest, so a guest may be any number of epochs behind. It asks its host
- * whenever a promise depends on that.
+ * <p>Nothing here waits for a guest, so a guest may be any number of epochs behind. It asks its
+ * host whenever a promise depends on that.
  */
 public final class Host implements Gateways {
   /** The ways to the other nodes. */

@@ -104,8 +104,10 @@ public final class HostedCluster implements Cluster {
     link =
         new HostLink<>(
             HostLink.sessionOf(roster.number(), attempt), out::sendToHost, ToGuest::read);
-    catchUps = new HostInquiries(environment.eventLoop(), link, () -> send(new ToHost.Inquiry(false)));
-    versions = new HostInquiries(environment.eventLoop(), link, () -> send(new ToHost.Inquiry(true)));
+    catchUps =
+        new HostInquiries(environment.eventLoop(), link, () -> send(new ToHost.Inquiry(false)));
+    versions =
+        new HostInquiries(environment.eventLoop(), link, () -> send(new ToHost.Inquiry(true)));
     batches =
         new BatchSender(
             environment.eventLoop(),

@@ -24,14 +24,15 @@ sealed interface ToGuest {
    * @param digest that of the rules which they have led to on the host
    * @param majorityEpoch the last epoch that the host knows a majority to have heard of
    */
-  record Barrier(long epoch, List<Bytes> notices, long digest, long majorityEpoch) implements ToGuest {}
+  record Barrier(long epoch, List<Bytes> notices, long digest, long majorityEpoch)
+      implements ToGuest {}
 
   /**
    * The host's status, which also answers all that the guest has asked about it.
    *
    * @param takenCount how many of the guest's messages the host had taken by then
-   * @param provenCount how many it had taken before the last {@linkplain OpenEpochs proof} that
-   *     the status's open epoch is not out of date
+   * @param provenCount how many it had taken before the last {@linkplain OpenEpochs proof} that the
+   *     status's open epoch is not out of date
    */
   record Status(HostStatus status, long takenCount, long provenCount) implements ToGuest {}
 
@@ -77,7 +78,8 @@ sealed interface ToGuest {
           out.writeByte(1)
               .writeLong(barrier.epoch())
               .writeList(barrier.notices(), (notice, to) -> to.writeBytes(notice.array()))
-              .writeLong(barrier.digest()).writeLong(barrier.majorityEpoch());
+              .writeLong(barrier.digest())
+              .writeLong(barrier.majorityEpoch());
       case Status(HostStatus status, long takenCount, long provenCount) -> {
         status.write(out.writeByte(2));
         out.writeLong(takenCount).writeLong(provenCount);
@@ -112,7 +114,10 @@ sealed interface ToGuest {
                   in.readMap(WireReader::readLong, from -> from.readList(BatchCodec::read))));
       case 1 ->
           new Barrier(
-              in.readLong(), in.readList(from -> new Bytes(from.readBytes())), in.readLong(), in.readLong());
+              in.readLong(),
+              in.readList(from -> new Bytes(from.readBytes())),
+              in.readLong(),
+              in.readLong());
       case 2 -> new Status(HostStatus.read(in), in.readLong(), in.readLong());
       case 3 -> new Missed(in.readLong());
       case 4 -> new Delivery(in.readInt(), in.readLong(), SectionCodec.readAll(in));

@@ -114,7 +114,8 @@ record Barrier(
     Map<Long, Long> nodesByDigest = new TreeMap<>();
     Map<Long, Long> standIns = new TreeMap<>();
     Map<Integer, Map<Long, Long>> countsByLane =
-        Map.of(CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest, STAND_INS, standIns);
+        Map.of(
+            CLOCKS, nodesByClock, COSTS, nodesByCost, DIGESTS, nodesByDigest, STAND_INS, standIns);
     Map<RelationId, HorizonSteps.Limit> horizonLimits = new TreeMap<>();
     ReadAheadLane readAhead = new ReadAheadLane();
     List<Bytes> notices = List.of();
@@ -170,6 +171,6 @@ record Barrier(
         nodesByDigest,
         horizonLimits,
         readAhead,
- standIns.getOrDefault(0L, 0L));
+        standIns.getOrDefault(0L, 0L));
   }
 }

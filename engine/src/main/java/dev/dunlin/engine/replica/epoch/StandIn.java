@@ -1,9 +1,9 @@
 package dev.dunlin.engine.replica.epoch;
 
-import java.util.Arrays;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Shard;
+import java.util.Arrays;
 
 /**
  * Has a spare take its shard's log over when a close is overdue: other shards have closed the
@@ -79,7 +79,9 @@ final class StandIn {
       excusedMillis = waitedMillis;
     }
     long leftMillis =
-        excusedMillis + Math.round(patienceMillis * (isSecond(shard) ? SECOND_FACTOR : 1)) - waitedMillis;
+        excusedMillis
+            + Math.round(patienceMillis * (isSecond(shard) ? SECOND_FACTOR : 1))
+            - waitedMillis;
     if (leftMillis <= 0) {
       var _ = log.takeOver(shard.id());
     }

@@ -68,9 +68,13 @@ public final class Takeovers {
       // One that has just taken its log back may be several barriers behind that.
       boolean isAwaited = closedElsewhere >= open;
       boolean hasCaughtUp =
-          current >= open && current > closedElsewhere && !pace.isBehind(current - localShard.finished());
-      TakeBack takeBack = takeBacks.computeIfAbsent(localShard.id(), id -> new TakeBack(log, self, id));
-      dueAtMillis = Math.min(dueAtMillis, takeBack.advance(isAwaited, hasCaughtUp, pace.nowMillis()));
+          current >= open
+              && current > closedElsewhere
+              && !pace.isBehind(current - localShard.finished());
+      TakeBack takeBack =
+          takeBacks.computeIfAbsent(localShard.id(), id -> new TakeBack(log, self, id));
+      dueAtMillis =
+          Math.min(dueAtMillis, takeBack.advance(isAwaited, hasCaughtUp, pace.nowMillis()));
     }
     return dueAtMillis;
   }

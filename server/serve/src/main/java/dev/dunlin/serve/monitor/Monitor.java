@@ -1,6 +1,5 @@
 package dev.dunlin.serve.monitor;
 
-import java.util.function.DoubleSupplier;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.NodeStatus;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -77,7 +77,9 @@ public final class Monitor {
   }
 
   public void counter(String name, String help, DoubleSupplier value) {
-    FunctionCounter.builder(name, this, _ -> value.getAsDouble()).description(help).register(registry);
+    FunctionCounter.builder(name, this, _ -> value.getAsDouble())
+        .description(help)
+        .register(registry);
   }
 
   /** In Prometheus's text format. */

@@ -1,9 +1,9 @@
 package dev.dunlin.sim.fault;
 
-import dev.dunlin.core.ShardId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.LevelRange;
