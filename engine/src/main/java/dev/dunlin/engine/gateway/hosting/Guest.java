@@ -132,8 +132,9 @@ final class Guest {
   }
 
   /** This has been asked for after all messages that have been taken. */
+  @SuppressWarnings("ReferenceEquality") // All who ask in one moment get the same future.
   void expect(CompletableFuture<Long> proof) {
-    if (!proofs.isEmpty() && proofs.getLast().openEpoch().equals(proof)) {
+    if (!proofs.isEmpty() && proofs.getLast().openEpoch() == proof) {
       proofs.removeLast();
     }
     proofs.add(new Proof(proof, link.takenCount()));
