@@ -2,6 +2,7 @@ package dev.dunlin.backup;
 
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
+import dev.dunlin.plan.connect.Option;
 import dev.dunlin.serve.direct.BackupCall;
 import dev.dunlin.serve.direct.BackupCall.PartReport;
 import java.time.Duration;
@@ -72,7 +73,7 @@ final class RestoredConnectors {
       return "is disabled. If the cluster that was backed up still runs, first give it a slot of its own with REFRESH PUBLICATION. Then run: ALTER SUBSCRIPTION \"%s\" ENABLE"
           .formatted(connector.name().replace("\"", "\"\""));
     }
-    if (connector.kind() == Connector.Kind.SINK && !connector.isPaused()) {
+    if (connector.option(Option.INTO).isPresent() && !connector.isPaused()) {
       return "records a gap in its history, and goes on";
     }
     if (connector.kind() == Connector.Kind.SINK) {
