@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>This is work for the node's slack. One shard takes one cut at a time, with a rest after it,
  * and only while the owned shards keep up. Meanwhile the cuts wait, with their files held open. To
- * fill the caches costs far more than to keep them, so shards begin one by one, when none waits.
+ * fill the caches costs far more than to keep them, so shards begin only when no cut waits: one at
+ * first, and then as many again and one more.
  */
 final class WarmStandbys {
   /**
@@ -106,9 +107,11 @@ final class WarmStandbys {
   /** A cut that these rules govern has become safe. */
   void safe(long cut, EpochCatalog epochCatalog) {
     calmCuts += hasSlack ? 1 : 0;
-    if (!cold.isEmpty() && waiting.isEmpty() && calmCuts >= CALM_CUTS) {
-      Shard shard = cold.pollFirstEntry().getValue();
-      replicas.put(shard.id(), newLocalShard.apply(shard));
+    if (waiting.isEmpty() && calmCuts >= CALM_CUTS) {
+      for (int count = Math.min(cold.size(), replicas.size() + 1); count > 0; count--) {
+        Shard shard = cold.pollFirstEntry().getValue();
+        replicas.put(shard.id(), newLocalShard.apply(shard));
+      }
     }
     for (LocalShard localShard : replicas.values()) {
       loader.open(

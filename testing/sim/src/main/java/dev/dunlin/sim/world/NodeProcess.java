@@ -121,6 +121,7 @@ public final class NodeProcess {
   private final Engine engine;
   private Set<ShardId> damagedShards = new TreeSet<>();
   private final List<Lane> background = new ArrayList<>();
+  private final List<String> logLines = new ArrayList<>();
   private final Gate threads = new Gate();
   private final Gate membershipMail = new Gate();
 
@@ -234,6 +235,10 @@ public final class NodeProcess {
   /** How far the shard that it runs as a spare is behind its owner. Empty unless it runs one. */
   public OptionalLong spareLagMillis() {
     return engine.spareLagMillis();
+  }
+
+  public List<String> logLines() {
+    return List.copyOf(logLines);
   }
 
   public Room room() {
@@ -500,6 +505,7 @@ public final class NodeProcess {
     @Override
     public void log(String line) {
       scheduler.note(() -> "  " + machine + ": " + line);
+      logLines.add(line);
       if (line.equals(Engine.DROPS_ITS_WORK) || line.startsWith(Engine.ASKS_FOR_ROUTING)) {
         noteLoss(machine);
       } else if (line.startsWith("shard ")) {
