@@ -1,5 +1,7 @@
 package dev.dunlin.engine.api;
 
+import dev.dunlin.plan.connect.Connector;
+import dev.dunlin.engine.machine.protocol.HashRange;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
@@ -31,15 +33,21 @@ public interface Backups {
 
   /**
    * Keeps this node's files of a checkpoint readable, and lists the shards that it has. Those that
-   * have been merged for a later checkpoint are left out. A repeat renews the hold.
+   * have been merged for a later checkpoint are left out.
    */
-  CompletableFuture<List<HeldShard>> hold(long backup, long epoch);
+  CompletableFuture<List<HeldShard>> hold(long backup, Scope scope);
 
   /**
-   * Every replica of a shard gives the same rows for a section and an arc. If they would take too
-   * much memory, it fails with {@code 54000}: ask for each half of the arc.
+   * Gives bytes of one of a {@link HeldShard}'s segments. Each replica merges by itself, so all of
+   * a shard's segments must come from one node. {@code ShardExport} makes blocks of them.
    */
-  CompletableFuture<List<BackupBlock>> read(long backup, ShardId shard, long section, Arc arc);
+  CompletableFuture<Bytes> read(long backup, ShardId shard, int segment, long offset, int length);
+
+  /**
+   * Says whether the hold still stood. One that has ended is not made again, since the shards would
+   * then have other segments than those that the caller has begun to read.
+   */
+  CompletableFuture<Boolean> renew(long backup);
 
   void release(long backup);
 
@@ -63,6 +71,14 @@ public interface Backups {
 
   /** What a backup saves. {@code catalog} is an encoded {@link SavedCatalog}. */
   record Checkpoint(long cluster, long epoch, long version, List<ShardId> shards, Bytes catalog) {
+    public Scope scope() {
+      SavedCatalog saved = SavedCatalog.read(new WireReader(catalog.array()));
+      return new Scope(
+          epoch,
+          saved.storedTables().stream().map(RelationId::number).toList(),
+          saved.connectors().all().stream().map(Connector::id).toList());
+    }
+
     public void write(WireWriter out) {
       out.writeLong(cluster)
           .writeLong(epoch)
@@ -81,49 +97,44 @@ public interface Backups {
     }
   }
 
-  /** One replica's list of what a shard has at the checkpoint. */
-  record HeldShard(ShardId id, List<Section> sections) {
+  /** A checkpoint, and the ids of the tables and sources that are to be saved of it. */
+  record Scope(long epoch, List<Integer> tables, List<Integer> sources) {
     public void write(WireWriter out) {
-      out.writeInt(id.number()).writeList(sections, Section::write);
+      out.writeLong(epoch).writeInts(tables).writeInts(sources);
     }
 
-    public static HeldShard read(WireReader in) {
-      return new HeldShard(new ShardId(in.readInt()), in.readList(Section::read));
+    public static Scope read(WireReader in) {
+      return new Scope(in.readLong(), in.readInts(), in.readInts());
     }
   }
 
   /**
-   * A part of a shard's state. It may belong to a table or source that is gone.
-   *
-   * @param id means something only to {@link Backups#read}
-   * @param owner see {@link BackupBlock#owner}
-   * @param arcCount into how many equal arcs to cut it, so that each takes little memory
+   * What one replica has of a shard at the checkpoint: its segments, oldest first, without the
+   * views' state.
    */
-  record Section(long id, BackupBlock.Kind kind, int owner, int arcCount) {
-    public Arc arc(int index) {
-      return new Arc(Arc.TURN * index / arcCount, Arc.TURN * (index + 1) / arcCount);
+  record HeldShard(ShardId id, HashRange range, long cut, List<HeldSegment> segments) {
+    public void write(WireWriter out) {
+      out.writeInt(id.number()).writeLong(range.first()).writeLong(range.last()).writeLong(cut);
+      out.writeList(segments, HeldSegment::write);
     }
 
-    /** Those of some sections that belong in a backup with this catalog. */
-    public static List<Section> wanted(List<Section> all, SavedCatalog catalog) {
-      Set<RelationId> tables = Set.copyOf(catalog.storedTables());
-      return all.stream()
-          .filter(section ->
-              switch (section.kind) {
-                case ROWS, TOMBSTONES, KEY_ORDER -> tables.contains(new RelationId(section.owner));
-                case SOURCE_POSITIONS -> !catalog.connectors().isDropped(section.owner);
-                case WRITES, FORGOTTEN_WRITES -> true;
-              })
-          .toList();
+    public static HeldShard read(WireReader in) {
+      return new HeldShard(
+          new ShardId(in.readInt()),
+          new HashRange(in.readLong(), in.readLong()),
+          in.readLong(),
+          in.readList(HeldSegment::read));
     }
+  }
 
+  /** What it takes to open a segment's bytes. See {@link dev.dunlin.segment.Segment}. */
+  record HeldSegment(long length, int directoryLength, boolean isMixed) {
     private void write(WireWriter out) {
-      out.writeLong(id).writeEnum(kind).writeInt(owner).writeInt(arcCount);
+      out.writeLong(length).writeInt(directoryLength).writeBoolean(isMixed);
     }
 
-    private static Section read(WireReader in) {
-      return new Section(
-          in.readLong(), in.readEnum(BackupBlock.Kind.class), in.readInt(), in.readInt());
+    private static HeldSegment read(WireReader in) {
+      return new HeldSegment(in.readLong(), in.readInt(), in.readBoolean());
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.dunlin.engine.backup;
 
+import dev.dunlin.engine.machine.protocol.HashRange;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.dunlin.segment.Excerpt;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.checkpoint.Checkpoints;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Loop;
@@ -32,7 +36,11 @@ public final class HeldCheckpoints {
   private record Opened(Shard shard, SegmentManifest files) {}
 
   private static final class Hold {
-    final long epoch;
+    final Backups.Scope scope;
+
+    /** Filled once all shards are open. */
+    final Map<ShardId, List<Excerpt>> excerpts = new ConcurrentHashMap<>();
+
     final Map<ShardId, Opened> shards = new TreeMap<>();
     final CompletableFuture<List<Backups.HeldShard>> listed = new CompletableFuture<>();
     long renewedAtMillis;
@@ -40,8 +48,8 @@ public final class HeldCheckpoints {
     int readingCount;
     volatile boolean isReleased;
 
-    Hold(long epoch) {
-      this.epoch = epoch;
+    Hold(Backups.Scope scope) {
+      this.scope = scope;
     }
   }
 
@@ -58,11 +66,11 @@ public final class HeldCheckpoints {
   }
 
   public CompletableFuture<List<Backups.HeldShard>> hold(
-      long backup, long epoch, Ring ring, NodeId self) {
+      long backup, Backups.Scope scope, Ring ring, NodeId self) {
     Hold hold = holds.get(backup);
-    if (hold == null || hold.epoch != epoch) {
+    if (hold == null || !hold.scope.equals(scope)) {
       release(backup);
-      hold = new Hold(epoch);
+      hold = new Hold(scope);
       holds.put(backup, hold);
       // To open an incomplete replica would have it copied at full speed.
       open(
@@ -73,16 +81,23 @@ public final class HeldCheckpoints {
     return hold.listed;
   }
 
-  public CompletableFuture<List<BackupBlock>> read(
-      long backup, ShardId shard, long section, Arc arc) {
+  public CompletableFuture<Bytes> read(long backup, ShardId shard, int segment, long offset, int length) {
     Hold hold = holds.get(backup);
-    Opened opened = hold == null ? null : hold.shards.get(shard);
-    if (hold == null || opened == null) {
+    List<Excerpt> excerpts = hold == null ? null : hold.excerpts.get(shard);
+    if (hold == null || excerpts == null) {
       return CompletableFuture.failedFuture(notHeld());
     }
-    CompletableFuture<List<BackupBlock>> result = new CompletableFuture<>();
-    readFiles(hold, () -> export(opened).read(section, arc), result);
+    CompletableFuture<Bytes> result = new CompletableFuture<>();
+    readFiles(hold, () -> new Bytes(excerpts.get(segment).read(offset, length)), result);
     return result;
+  }
+
+  public boolean renew(long backup) {
+    Hold hold = holds.get(backup);
+    if (hold != null) {
+      hold.renewedAtMillis = eventLoop.nowMillis();
+    }
+    return hold != null;
   }
 
   public void release(long backup) {
@@ -106,7 +121,7 @@ public final class HeldCheckpoints {
 
   private void open(Hold hold, List<Shard> shards) {
     hold.openingCount = shards.size();
-    shards.forEach(shard -> archive.hold(shard.id(), hold.epoch, new Opening(hold, shard)));
+    shards.forEach(shard -> archive.hold(shard.id(), hold.scope.epoch(), new Opening(hold, shard)));
     listIfOpen(hold);
   }
 
@@ -117,14 +132,22 @@ public final class HeldCheckpoints {
           hold,
           () ->
               all.stream()
-                  .map(each -> new Backups.HeldShard(each.shard().id(), export(each).sections()))
+                  .map(each -> describe(hold, each))
                   .toList(),
           hold.listed);
     }
   }
 
-  private ShardExport export(Opened opened) {
-    return new ShardExport(opened.shard(), opened.files(), archive.segmentSettings());
+  private static Backups.HeldShard describe(Hold hold, Opened opened) {
+    List<Excerpt> excerpts = ShardExport.excerpts(opened.files(), hold.scope);
+    hold.excerpts.put(opened.shard().id(), excerpts);
+    return new Backups.HeldShard(
+        opened.shard().id(),
+        HashRange.of(opened.shard()),
+        opened.files().cut(),
+        excerpts.stream()
+            .map(each -> new Backups.HeldSegment(each.length(), each.directoryLength(), each.isMixed()))
+            .toList());
   }
 
   /** A read changes no state, so even a bug in one only fails it. */

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway;
 
+import dev.dunlin.core.SqlState;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Backups;
@@ -70,15 +73,19 @@ final class NodeBackups implements Backups {
   }
 
   @Override
-  public CompletableFuture<List<HeldShard>> hold(long backup, long epoch) {
+  public CompletableFuture<List<HeldShard>> hold(long backup, Scope scope) {
     return onEventLoop(() ->
-        held.hold(backup, epoch, gatewayContext.place().ring(), gatewayContext.place().self()));
+        held.hold(backup, scope, gatewayContext.place().ring(), gatewayContext.place().self()));
   }
 
   @Override
-  public CompletableFuture<List<BackupBlock>> read(
-      long backup, ShardId shard, long section, Arc arc) {
-    return onEventLoop(() -> held.read(backup, shard, section, arc));
+  public CompletableFuture<Bytes> read(long backup, ShardId shard, int segment, long offset, int length) {
+    return onEventLoop(() -> held.read(backup, shard, segment, offset, length));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> renew(long backup) {
+    return onEventLoop(() -> CompletableFuture.completedFuture(held.renew(backup)));
   }
 
   @Override
@@ -89,6 +96,14 @@ final class NodeBackups implements Backups {
   @Override
   public CompletableFuture<Database.Defined> beginRestore(
       long backup, SavedCatalog catalog, long version) {
+    Level level = epochCatalog.get().catalog().level();
+    if (!Level.servingAt(level.number()).isAtLeast(catalog.level())) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.INVALID_PARAMETER,
+              "the backup is of level %d, and the cluster is at level %d: run `dunlin raise-level` first"
+                  .formatted(catalog.level().number(), level.number())));
+    }
     long present = Math.max(version, database.status().version());
     Supplier<Long> firstVersion =
         () ->

@@ -1,65 +1,47 @@
 package dev.dunlin.backup;
 
-import dev.dunlin.client.Login;
-import dev.dunlin.core.Arc;
-import dev.dunlin.core.ShardId;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.engine.api.Backups;
-import dev.dunlin.engine.machine.protocol.BackupBlock;
-import dev.dunlin.plan.RestoreMarker;
-import dev.dunlin.plan.SavedCatalog;
-import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.Queue;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.security.SecureRandom;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlState;
+import dev.dunlin.client.Login;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.machine.protocol.HashRange;
+import dev.dunlin.plan.RestoreMarker;
 
-/** Saves one version of a running cluster. */
+/** Saves one version of a running cluster, and sends only the files that its place lacks. */
 public final class Backup {
-  /** A file is built in memory, and is one request to S3. */
-  private static final int FILE_BYTES = 8 << 20;
-
-  /**
-   * A read keeps one core busy. Its thread has the lowest priority, but its garbage and its bytes
-   * do not, so more reads at once raise the live p99: see journal/online-backup.md.
-   */
-  private static final int CORES_FOR_EACH_READ = 8;
-
-  /** Some write their files while others read. */
-  private static final int WORKERS_FOR_EACH_READ = 3;
-
-  /** What one call reads, unless it turns out too large. */
-  private record Piece(ShardId shard, long section, Arc arc) {}
+  /** A finished backup, its number in the place, and how many of its bytes were new. */
+  public record Outcome(int number, BackupManifest manifest, long sentBytes) {}
 
   private final HeldCheckpoint held;
-  private final BackupFiles files;
-  private final Semaphore reads;
-  private final Queue<Piece> left;
-  private final int pieceCount;
-  private final Queue<BackupManifest.Entry> written = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger fileCount = new AtomicInteger();
-  private final AtomicInteger piecesRead = new AtomicInteger();
-  private final AtomicLong rowsRead = new AtomicLong();
+  private final Jobs jobs;
+  private final List<BackupManifest.SavedShard> earlier;
+  private final Queue<BackupManifest.SavedShard> saved = new ConcurrentLinkedQueue<>();
+  private final AtomicLong readBytes = new AtomicLong();
+  private final AtomicLong sentBytes = new AtomicLong();
 
-  private Backup(HeldCheckpoint held, BackupFiles files, int readsMax) {
-    reads = new Semaphore(readsMax);
+  private Backup(HeldCheckpoint held, Jobs jobs, Optional<BackupManifest> base) {
     this.held = held;
-    this.files = files;
-    left = new ConcurrentLinkedQueue<>(pieces(held));
-    pieceCount = left.size();
+    this.jobs = jobs;
+    earlier = base.map(BackupManifest::shards).orElse(List.of());
+  }
+
+  /** As with the next method, through the command. */
+  public static Outcome run(List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
+      throws InterruptedException {
+    return run(contacts, login, place, Mover.COMMAND, report);
   }
 
   /**
@@ -68,101 +50,76 @@ public final class Backup {
    * @param contacts members' addresses, of which one must answer
    * @param report takes lines of progress
    */
-  public static BackupManifest run(
-      List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
+  public static Outcome run(
+      List<String> contacts, Optional<Login> login, Place place, Mover mover, Consumer<String> report)
       throws InterruptedException {
-    BackupFiles files = new BackupFiles(place);
-    files.requireEmpty();
-    long number = new SecureRandom().nextLong();
-    String id = RestoreMarker.nameOf(number);
+    Repository repository = new Repository(place);
+    repository.requireOwn();
+    long random = new SecureRandom().nextLong();
+    String id = RestoreMarker.nameOf(random);
     Instant startedAt = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     try (Members members = new Members(contacts, login, report);
-        HeldCheckpoint held = HeldCheckpoint.take(members, number, report)) {
-      int readsMax = Math.max(1, members.cores() / CORES_FOR_EACH_READ);
-      Backup backup = new Backup(held, files, readsMax);
-      files.start(id);
-      report.accept("saving version %d to %s".formatted(held.checkpoint.version(), place));
-      BackupManifest.Entry catalog = files.writeCatalog(held.checkpoint.catalog());
-      Workers.run(WORKERS_FOR_EACH_READ * readsMax, backup::copy, backup::progress, report);
+        HeldCheckpoint held = HeldCheckpoint.take(members, random, report)) {
+      Backups.Checkpoint checkpoint = held.checkpoint;
+      String cluster = HexFormat.of().toHexDigits(checkpoint.cluster());
+      Repository.Claim claim = repository.claim(id, cluster);
+      Jobs jobs = new Jobs(mover, members, repository.files, claim.number(), id);
+      Backup backup = new Backup(held, jobs, claim.base());
+      report.accept("saving version %d to %s".formatted(checkpoint.version(), place));
+      BackupManifest.Entry catalog =
+          repository.files.save(
+              claim.number(),
+              checkpoint.catalog().array(),
+              claim.base().map(base -> Map.of(base.catalog().sha256(), base.catalog())).orElse(Map.of()),
+              backup.sentBytes);
+      jobs.forEach(checkpoint.shards(), backup::save, backup::progress, report);
+
       BackupManifest manifest =
           new BackupManifest(
               id,
-              HexFormat.of().toHexDigits(held.checkpoint.cluster()),
-              held.checkpoint.version(),
+              cluster,
+              checkpoint.version(),
               startedAt.toString(),
               catalog,
-              backup.written.stream()
-                  .sorted(Comparator.comparing(BackupManifest.Entry::name))
-                  .toList());
-      files.finish(manifest);
-      return manifest;
+              List.of(),
+              backup.saved.stream().sorted(Comparator.comparingLong(BackupManifest.SavedShard::firstHash)).toList());
+      repository.finish(claim.number(), manifest);
+      return new Outcome(claim.number(), manifest, backup.sentBytes.get());
     }
   }
 
-  /** The shards take turns, so that both a backup and its restore keep all nodes busy. */
-  private static List<Piece> pieces(HeldCheckpoint held) {
-    SavedCatalog catalog = SavedCatalog.read(new WireReader(held.checkpoint.catalog().array()));
-    List<Piece> pieces = new ArrayList<>();
-    for (ShardId shard : held.checkpoint.shards()) {
-      for (Backups.Section section : Backups.Section.wanted(held.sectionsOf(shard), catalog)) {
-        for (int index = 0; index < section.arcCount(); index++) {
-          pieces.add(new Piece(shard, section.id(), section.arc(index)));
-        }
-      }
-    }
-    pieces.sort(
-        Comparator.comparingLong(Piece::section).thenComparingLong(piece -> piece.arc().from()));
-    return pieces;
+  /** If its replica fails, the shard starts over on another. */
+  private void save(ShardId shard) throws InterruptedException {
+    HashRange range = held.rangeOf(shard);
+    // The halves of a split shard go on with its files.
+    List<BackupManifest.SavedShard> before =
+        earlier.stream().filter(each -> !each.range().intersect(range).isEmpty()).toList();
+    List<BackupManifest.Entry> known = before.stream().flatMap(each -> each.files().stream()).toList();
+    saved.add(
+        jobs.members()
+            .call(
+                member -> saveFrom(member, held.on(member, shard), known),
+                () -> held.requireHoldersOf(shard),
+                before.stream().map(BackupManifest.SavedShard::replica).findFirst(),
+                // One replica may have restarted, or have a damaged file.
+                error -> !error.state().equals(SqlState.PERMISSION_DENIED)));
   }
 
-  private void copy() throws InterruptedException {
-    List<BackupBlock> blocks = new ArrayList<>();
-    long bytes = 0;
-    for (Piece piece = left.poll(); piece != null; piece = left.poll()) {
-      for (Deque<Arc> arcs = new ArrayDeque<>(List.of(piece.arc())); !arcs.isEmpty(); ) {
-        for (BackupBlock block : readFirst(piece, arcs)) {
-          blocks.add(block);
-          bytes += block.encodedRows().array().length;
-          rowsRead.addAndGet(BackupFiles.rowsIn(block));
-        }
-        if (bytes >= FILE_BYTES) {
-          write(blocks);
-          bytes = 0;
-        }
-      }
-      piecesRead.incrementAndGet();
+  private BackupManifest.SavedShard saveFrom(
+      Members.Member member, Backups.HeldShard shard, List<BackupManifest.Entry> known) throws InterruptedException {
+    List<BackupManifest.SavedSegment> segments = new ArrayList<>();
+    for (Backups.HeldSegment segment : shard.segments()) {
+      Job.Result result =
+          jobs.runOn(member, new Job.Save(jobs.number(), shard.id().number(), segments.size(), segment.length(), known));
+      segments.add(new BackupManifest.SavedSegment(segment.directoryLength(), segment.isMixed(), result.files()));
+      readBytes.addAndGet(segment.length());
+      sentBytes.addAndGet(result.count());
     }
-    write(blocks);
-  }
-
-  /** Takes the first arc and reads it, or puts its halves back if it has too much. */
-  private List<BackupBlock> readFirst(Piece piece, Deque<Arc> arcs) throws InterruptedException {
-    Arc arc = arcs.pop();
-    reads.acquire();
-    try {
-      return held.read(piece.shard(), piece.section(), arc);
-    } catch (SqlException error) {
-      long middle = (arc.from() + arc.to()) / 2;
-      if (!error.state().equals(SqlState.LIMIT_EXCEEDED) || middle == arc.from()) {
-        throw error;
-      }
-      arcs.push(new Arc(middle, arc.to()));
-      arcs.push(new Arc(arc.from(), middle));
-      return List.of();
-    } finally {
-      reads.release();
-    }
-  }
-
-  private void write(List<BackupBlock> blocks) {
-    if (!blocks.isEmpty()) {
-      written.add(files.writeData(fileCount.incrementAndGet(), blocks));
-      blocks.clear();
-    }
+    return BackupManifest.SavedShard.of(shard, member.address, segments);
   }
 
   private String progress() {
-    return "%d%%: %,d rows"
-        .formatted(100L * piecesRead.get() / Math.max(1, pieceCount), rowsRead.get());
+    return "%d of %d shards: %,.0f MB read, %,.0f MB sent"
+        .formatted(saved.size(), held.checkpoint.shards().size(), (double) readBytes.get() / 1e6, (double) sentBytes.get() / 1e6);
   }
 }

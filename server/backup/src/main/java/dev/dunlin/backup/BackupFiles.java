@@ -1,114 +1,84 @@
 package dev.dunlin.backup;
 
+import tools.jackson.databind.DeserializationFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.dunlin.core.Bytes;
-import dev.dunlin.core.MalformedException;
-import dev.dunlin.core.RelationId;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.machine.protocol.BackupBlock;
-import dev.dunlin.plan.HiddenTables;
-import dev.dunlin.plan.SavedCatalog;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.HexFormat;
+import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.plan.SavedCatalog;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Writes and reads the files of one backup, and refuses those that are missing or damaged. */
+/** Writes and reads single files of a place, and refuses those that are missing or damaged. */
 final class BackupFiles {
-  private static final int FORMAT = 1;
-  private static final String STARTED = "started";
-  private static final String MANIFEST = "manifest";
+  /** Format 1 has a count of rows for each file, which nothing needs. */
+  static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  private static final int FORMAT = 2;
   private static final Pattern SIGNED =
       Pattern.compile("dunlin backup (\\d{1,9}) (\\p{XDigit}{64})\n(.*)", Pattern.DOTALL);
-  private static final JsonMapper JSON = new JsonMapper();
 
-  private final Place place;
+  final Place place;
 
   BackupFiles(Place place) {
     this.place = place;
   }
 
-  void requireEmpty() {
-    if (!place.isEmpty()) {
-      throw new BackupException(
-          place.read(MANIFEST).isPresent()
-              ? "%s holds a backup already. Give each backup a place of its own".formatted(place)
-              : "%s is not empty. A backup needs a new or empty place".formatted(place));
-    }
+  static byte[] encode(BackupManifest manifest) {
+    String json = JSON.writeValueAsString(manifest) + "\n";
+    return "dunlin backup %d %s\n%s".formatted(FORMAT, signature(FORMAT, json), json).getBytes(UTF_8);
   }
 
-  /** Of two backups that start in one place, only one gets past this. */
-  void start(String id) {
-    place.create(STARTED, "dunlin backup %s\n".formatted(id).getBytes(UTF_8));
-  }
-
-  BackupManifest.Entry writeCatalog(Bytes encoded) {
-    return write("catalog", encoded.array(), 0);
-  }
-
-  BackupManifest.Entry writeData(int number, List<BackupBlock> blocks) {
-    return write(
-        "data-%06d".formatted(number),
-        WireWriter.encode(out -> out.writeList(blocks, BackupBlock::write)),
-        blocks.stream().mapToLong(BackupFiles::rowsIn).sum());
-  }
-
-  /** Call once all other files are saved. */
-  void finish(BackupManifest manifest) {
-    String json = JSON.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n";
-    place.create(
-        MANIFEST,
-        "dunlin backup %d %s\n%s".formatted(FORMAT, signature(FORMAT, json), json).getBytes(UTF_8));
-  }
-
-  BackupManifest readManifest() {
-    byte[] bytes =
-        place
-            .read(MANIFEST)
-            .orElseThrow(() ->
-                new BackupException(
-                    place.read(STARTED).isPresent()
-                        ? "the backup at %s is unfinished: it has no manifest".formatted(place)
-                        : "there is no backup at " + place));
+  BackupManifest decodeManifest(String name, byte[] bytes) {
     Matcher signed = SIGNED.matcher(new String(bytes, UTF_8));
     if (!signed.matches()
         || !signature(Integer.parseInt(signed.group(1)), signed.group(3)).equals(signed.group(2))) {
-      throw damaged(MANIFEST, "does not match its checksum");
+      throw damaged(name, "does not match its checksum");
     }
-    if (Integer.parseInt(signed.group(1)) != FORMAT) {
+    if (Integer.parseInt(signed.group(1)) > FORMAT) {
       throw ofLaterRelease("it has format " + signed.group(1));
     }
     return JSON.readValue(signed.group(3), BackupManifest.class);
+  }
+
+  /**
+   * Saves some bytes for a backup, unless the place has them already.
+   *
+   * @param earlier files of the backup before, by their checksums
+   * @param sentBytes counts what it writes
+   */
+  BackupManifest.Entry save(
+      int backup, byte[] contents, Map<String, BackupManifest.Entry> earlier, AtomicLong sentBytes) {
+    String sha256 = sha256(contents);
+    BackupManifest.Entry known = earlier.get(sha256);
+    // A rule of the bucket or a careless hand may have deleted it.
+    if (known != null && place.length(known.name()).equals(OptionalLong.of(contents.length))) {
+      return known;
+    }
+    String name = Repository.dataName(backup, sha256);
+    place.put(name, contents);
+    sentBytes.addAndGet(contents.length);
+    return new BackupManifest.Entry(name, contents.length, sha256);
   }
 
   SavedCatalog readCatalog(BackupManifest manifest) {
     return read(manifest.catalog(), SavedCatalog::read);
   }
 
-  List<BackupBlock> readData(BackupManifest.Entry entry) {
-    return read(entry, in -> in.readList(BackupBlock::read));
-  }
+  void check(BackupManifest.Entry entry) {
+ var _ = read(entry, WireReader::remaining);
+ }
 
-  /** The rows that a user would count. */
-  static long rowsIn(BackupBlock block) {
-    return block.kind() == BackupBlock.Kind.ROWS && !HiddenTables.has(new RelationId(block.owner()))
-        ? block.rowCount()
-        : 0;
-  }
-
-  private BackupManifest.Entry write(String name, byte[] contents, long rows) {
-    place.create(name, contents);
-    return new BackupManifest.Entry(name, contents.length, sha256(contents), rows);
-  }
-
-  private <T> T read(BackupManifest.Entry entry, Function<WireReader, T> decode) {
-    byte[] bytes = place.read(entry.name()).orElseThrow(() -> damaged(entry.name(), "is missing"));
+  <T> T read(BackupManifest.Entry entry, Function<WireReader, T> decode) {
+    byte[] bytes = place.read(entry.name()).orElseThrow(() -> missing(entry.name()));
     if (bytes.length != entry.bytes()) {
       throw damaged(
           entry.name(), "has %d bytes in place of %d".formatted(bytes.length, entry.bytes()));
@@ -124,7 +94,11 @@ final class BackupFiles {
     }
   }
 
-  private BackupException damaged(String name, String how) {
+  BackupException missing(String name) {
+    return damaged(name, "is missing");
+  }
+
+  BackupException damaged(String name, String how) {
     return new BackupException(
         "the backup at %s is damaged: its file %s %s".formatted(place, name, how));
   }

@@ -1,5 +1,13 @@
 package dev.dunlin.backup;
 
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.CopyOption;
+import java.io.InputStream;
+import java.util.UUID;
+import java.util.OptionalLong;
+import java.util.Map;
+import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -17,23 +25,38 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * A folder on the machine of the command. Only its owner may read the files, which hold secrets.
+ * A folder. Only its owner may read the files, which hold secrets.
  */
 record FolderPlace(Path folder) implements Place {
   @Override
   public boolean isEmpty() {
+    return list("").isEmpty();
+  }
+
+  @Override
+  public List<String> list(String start) {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.findAny().isEmpty();
+      return files.map(file -> file.getFileName().toString()).filter(name -> name.startsWith(start)).toList();
     } catch (NoSuchFileException _) {
-      return true;
+      return List.of();
     } catch (IOException failure) {
       throw failed("list " + folder, failure);
     }
   }
 
+  /** Only one writer can have the draft, and with no option a move refuses to replace a file. */
   @Override
   public void create(String name, byte[] contents) {
-    Path draft = folder.resolve(name + ".draft");
+    write(name, folder.resolve(name + ".draft"), contents);
+  }
+
+  /** A node that was killed may have left its draft. */
+  @Override
+  public void put(String name, byte[] contents) {
+    write(name, folder.resolve(name + "." + UUID.randomUUID() + ".draft"), contents, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void write(String name, Path draft, byte[] contents, CopyOption... move) {
     try {
       createFolder(folder);
       try (FileChannel file =
@@ -46,8 +69,12 @@ record FolderPlace(Path folder) implements Place {
         }
         file.force(true);
       }
-      // With no option, a move refuses to replace a file.
-      Files.move(draft, folder.resolve(name));
+      try {
+        Files.move(draft, folder.resolve(name), move);
+      } catch (FileAlreadyExistsException taken) {
+        Files.delete(draft);
+        throw taken;
+      }
       sync(folder);
     } catch (IOException failure) {
       throw failed("write " + folder.resolve(name), failure);
@@ -63,6 +90,43 @@ record FolderPlace(Path folder) implements Place {
     } catch (IOException failure) {
       throw failed("read " + folder.resolve(name), failure);
     }
+  }
+
+  @Override
+  public Optional<byte[]> read(String name, long offset, int length) {
+    try (InputStream in = Files.newInputStream(folder.resolve(name))) {
+      var _ = in.skip(offset);
+      return Optional.of(in.readNBytes(length));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException failure) {
+      throw failed("read " + folder.resolve(name), failure);
+    }
+  }
+
+  @Override
+  public OptionalLong length(String name) {
+    try {
+      return OptionalLong.of(Files.size(folder.resolve(name)));
+    } catch (NoSuchFileException _) {
+      return OptionalLong.empty();
+    } catch (IOException failure) {
+      throw failed("read " + folder.resolve(name), failure);
+    }
+  }
+
+  @Override
+  public void delete(String name) {
+    try {
+      Files.deleteIfExists(folder.resolve(name));
+    } catch (IOException failure) {
+      throw failed("delete " + folder.resolve(name), failure);
+    }
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    return Map.of();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.dunlin.backup;
 
+import dev.dunlin.engine.machine.protocol.HashRange;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
@@ -36,10 +39,11 @@ final class HeldCheckpoint implements AutoCloseable {
   private final Members members;
   private final long backup;
 
-  /** What each member has last said that it holds. */
+  /** What each member has said that it holds. */
   private final Map<Members.Member, Map<ShardId, Backups.HeldShard>> held =
       new ConcurrentHashMap<>();
 
+  private final Set<Members.Member> lapsed = ConcurrentHashMap.newKeySet();
   private final Thread renewer = Thread.ofVirtual().name("backup-renewer").unstarted(this::renew);
 
   private HeldCheckpoint(Members members, long backup, Backups.Checkpoint checkpoint) {
@@ -71,27 +75,21 @@ final class HeldCheckpoint implements AutoCloseable {
     }
   }
 
-  List<Backups.Section> sectionsOf(ShardId shard) {
-    return held.values().stream()
-        .flatMap(shards -> Optional.ofNullable(shards.get(shard)).stream())
-        .findFirst()
-        .orElseThrow(() -> lost(shard))
-        .sections();
+  HashRange rangeOf(ShardId shard) {
+    return on(requireHoldersOf(shard).getFirst(), shard).range();
   }
 
-  List<BackupBlock> read(ShardId shard, long section, Arc arc) throws InterruptedException {
-    return members.call(
-        BackupCall.read(backup, shard, section, arc),
-        () -> {
-          List<Members.Member> holders = holdersOf(shard);
-          if (holders.isEmpty()) {
-            throw lost(shard);
-          }
-          return holders;
-        },
-        // One replica may have restarted, or have a damaged file.
-        error ->
-            !List.of(SqlState.PERMISSION_DENIED, SqlState.LIMIT_EXCEEDED).contains(error.state()));
+  /** What a holder has of a shard. */
+  Backups.HeldShard on(Members.Member member, ShardId shard) {
+    return requireNonNull(requireNonNull(held.get(member)).get(shard));
+  }
+
+  List<Members.Member> requireHoldersOf(ShardId shard) {
+    List<Members.Member> holders = holdersOf(shard);
+    if (holders.isEmpty()) {
+      throw lost(shard);
+    }
+    return holders;
   }
 
   @Override
@@ -122,20 +120,18 @@ final class HeldCheckpoint implements AutoCloseable {
 
   private List<Members.Member> holdersOf(ShardId shard) {
     return members.all().stream()
-        .filter(member -> held.getOrDefault(member, Map.of()).containsKey(shard))
+        .filter(member -> held.getOrDefault(member, Map.of()).containsKey(shard) && !lapsed.contains(member))
         .toList();
   }
 
   private List<CompletableFuture<Void>> askAll() {
+    Backups.Scope scope = checkpoint.scope();
     return members.all().stream()
         .map(member ->
             member
-                .ask(BackupCall.hold(backup, checkpoint.epoch()))
+                .ask(BackupCall.hold(backup, scope))
                 .thenAccept(shards ->
-                    held.put(
-                        member,
-                        shards.stream()
-                            .collect(Collectors.toMap(Backups.HeldShard::id, each -> each)))))
+                    held.put(member, shards.stream().collect(Collectors.toMap(Backups.HeldShard::id, each -> each)))))
         .toList();
   }
 
@@ -143,7 +139,13 @@ final class HeldCheckpoint implements AutoCloseable {
     try {
       while (true) {
         Thread.sleep(RENEWAL);
-        var _ = askAll();
+        for (Members.Member member : held.keySet()) {
+          var _ = member.ask(BackupCall.renew(backup)).thenAccept(isHeld -> {
+            if (!isHeld) {
+              lapsed.add(member);
+            }
+          });
+        }
       }
     } catch (InterruptedException _) {
       // The backup has ended.
@@ -162,7 +164,7 @@ final class HeldCheckpoint implements AutoCloseable {
 
   private static BackupException lost(ShardId shard) {
     return new BackupException(
-        "all replicas of shard %d have restarted since the backup began. Start it again in a new place"
+        "all replicas of shard %d have restarted since the backup began. Start it again"
             .formatted(shard.number()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.backup;
 
+import java.util.concurrent.Semaphore;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeChannel;
 import dev.dunlin.client.NodeInfo;
@@ -42,9 +43,25 @@ final class Members implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(100);
 
+  /** Of a try that fails, only so much counts against the patience, since a job may be long. */
+  private static final Duration TRY_COUNTED_MAX = Duration.ofSeconds(20);
+
+  /** A job keeps one core busy, and more at once would raise the live p99. */
+  private static final int CORES_FOR_EACH_JOB = 8;
+
+  interface Step<T> {
+    T run() throws InterruptedException;
+  }
+
+  interface Task<T> {
+    T runOn(Member member) throws InterruptedException;
+  }
+
   /** One node. It connects again whenever its connection has broken. */
   final class Member {
-    private final String address;
+    final String address;
+    private final Semaphore turns = new Semaphore(0, true);
+    private int taskCount;
     private @Nullable NodeChannel channel;
     private volatile long failedAtNanos = System.nanoTime() - DISTRUST.toNanos();
 
@@ -56,6 +73,16 @@ final class Members implements AutoCloseable {
       return channel()
           .call(WireWriter.encode(call.request()))
           .thenApply(answer -> call.answer().apply(new WireReader(answer.array())));
+    }
+
+    /** Waits until the node has room for one more job. */
+    <T> T inTurn(Step<T> job) throws InterruptedException {
+      turns.acquire();
+      try {
+        return job.run();
+      } finally {
+        turns.release();
+      }
     }
 
     private synchronized NodeChannel channel() {
@@ -76,9 +103,8 @@ final class Members implements AutoCloseable {
   private final Consumer<String> report;
   private final Set<String> reported = ConcurrentHashMap.newKeySet();
   private final AtomicLong cluster = new AtomicLong();
-  private final AtomicInteger turns = new AtomicInteger();
   private final List<Member> all;
-  private final int coresOfOne;
+  private int turn;
 
   /** Learns the other members from those that are given. Throws if none of them answers. */
   Members(List<String> given, Optional<Login> login, Consumer<String> report)
@@ -109,43 +135,43 @@ final class Members implements AutoCloseable {
         .roster()
         .forEach(member -> byId.putIfAbsent(member.node(), new Member(member.address())));
     all = List.copyOf(byId.values());
-    coresOfOne = reports.getFirst().cores();
+    int jobsOfOne = Math.ceilDiv(reports.getFirst().cores(), CORES_FOR_EACH_JOB);
+    all.forEach(member -> member.turns.release(jobsOfOne));
   }
 
   List<Member> all() {
     return all;
   }
 
-  /** Of the whole cluster, if its nodes are alike. */
-  int cores() {
-    return coresOfOne * all.size();
-  }
-
   /** Makes a call that any member can answer. */
   <T> T call(BackupCall<T> call) throws InterruptedException {
-    return call(call, () -> all, Members::isPassing);
+    return call(member -> await(member.ask(call)), this::all, Optional.empty(), Members::isPassing);
   }
 
   /**
-   * Asks the candidates in turns until one answers. It throws an error that is not {@code
+   * Gives a task to the candidates until one has done it, first to a {@code preferred} address. It throws an error that is not {@code
    * worthRetrying}, and the last error once no candidate is left or its patience is over.
    */
   <T> T call(
-      BackupCall<T> call, Supplier<List<Member>> candidates, Predicate<SqlException> worthRetrying)
+      Task<T> task, Supplier<List<Member>> candidates, Optional<String> preferred, Predicate<SqlException> worthRetrying)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long spentNanos = 0;
     while (true) {
-      Member member = next(candidates.get());
+      long startNanos = System.nanoTime();
+      Member member = take(candidates.get(), preferred);
       try {
-        return await(member.ask(call));
+        return task.runOn(member);
       } catch (SqlException error) {
         member.failedAtNanos = System.nanoTime();
-        if (!worthRetrying.test(error) || System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+        spentNanos += Math.min(System.nanoTime() - startNanos, TRY_COUNTED_MAX.toNanos()) + PAUSE.toNanos();
+        if (!worthRetrying.test(error) || spentNanos > PATIENCE.toNanos()) {
           throw error;
         }
         if (reported.add(error.getMessage())) {
           report.accept("trying again: " + error.getMessage());
         }
+      } finally {
+        giveBack(member);
       }
       Thread.sleep(PAUSE);
     }
@@ -173,14 +199,22 @@ final class Members implements AutoCloseable {
     all.forEach(Member::close);
   }
 
-  private Member next(List<Member> candidates) {
+  /** The least busy of those that have not failed lately, or else the one that failed first. */
+  private synchronized Member take(List<Member> candidates, Optional<String> preferred) {
     long nowNanos = System.nanoTime();
-    List<Member> trusted =
-        candidates.stream()
-            .filter(member -> nowNanos - member.failedAtNanos >= DISTRUST.toNanos())
-            .toList();
-    return trusted.isEmpty()
-        ? Collections.min(candidates, Comparator.comparingLong(m -> m.failedAtNanos - nowNanos))
-        : trusted.get(Math.floorMod(turns.getAndIncrement(), trusted.size()));
+    List<Member> rotated = new ArrayList<>(candidates);
+    Collections.rotate(rotated, -turn++);
+    Member chosen =
+        Collections.min(
+            rotated,
+            Comparator.<Member>comparingLong(member -> Math.max(member.failedAtNanos - nowNanos, -DISTRUST.toNanos()))
+                .thenComparing(member -> !preferred.equals(Optional.of(member.address)))
+                .thenComparingInt(member -> member.taskCount));
+    chosen.taskCount++;
+    return chosen;
+  }
+
+  private synchronized void giveBack(Member member) {
+    member.taskCount--;
   }
 }

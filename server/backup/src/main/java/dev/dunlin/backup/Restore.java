@@ -1,5 +1,7 @@
 package dev.dunlin.backup;
 
+import java.util.function.Function;
+import java.util.ArrayList;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.machine.protocol.BackupBlock;
@@ -21,66 +23,74 @@ import java.util.function.Consumer;
 
 /** Fills a new cluster from a backup. If it is cut off, it can be run again from the start. */
 public final class Restore {
-  private static final int WORKERS_FOR_EACH_NODE = 4;
   private static final Duration VIEW_POLL = Duration.ofMillis(200);
 
-  private interface BlockTask {
-    void take(BackupBlock block) throws InterruptedException;
+  /**
+   * What the operator may choose.
+   *
+   * @param backup a number or an id. Without one, it takes the newest
+   * @param expires whether the rows that have passed their retention since the backup go at once
+   */
+  public record Options(Optional<String> backup, boolean expires, Mover mover) {
+    public static final Options DEFAULT = new Options(Optional.empty(), false, Mover.COMMAND);
   }
 
+  /** The backup, and how many rows of users' tables this run has loaded. */
+  public record Outcome(BackupManifest manifest, long rows) {}
+
+  /** A job, and how many of the backup's bytes it covers. */
+  private record Part(Job job, long bytes) {}
+
   private final Members members;
-  private final BackupFiles files;
+  private final Jobs jobs;
   private final BackupManifest manifest;
   private final long backup;
   private final Consumer<String> report;
+  private final AtomicLong rows = new AtomicLong();
 
-  private Restore(
-      Members members, BackupFiles files, BackupManifest manifest, Consumer<String> report) {
-    this.members = members;
-    this.files = files;
+  private Restore(Jobs jobs, BackupManifest manifest, Consumer<String> report) {
+    this.jobs = jobs;
     this.manifest = manifest;
     this.report = report;
+    members = jobs.members();
     backup = HexFormat.fromHexDigitsToLong(manifest.id());
   }
 
-  /** As with the next method, and keeps the rows that have passed their retention. */
-  public static BackupManifest run(
-      List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
+  /** As with the next method, with the default options. */
+  public static Outcome run(List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
       throws InterruptedException {
-    return run(contacts, login, place, false, report);
+    return run(contacts, login, place, Options.DEFAULT, report);
   }
 
-  /**
-   * Returns once the tables are whole and the views are built. See {@link Backup#run}.
-   *
-   * @param expires whether the rows that have passed their retention since the backup go at once
-   */
-  public static BackupManifest run(
-      List<String> contacts,
-      Optional<Login> login,
-      Place place,
-      boolean expires,
-      Consumer<String> report)
+  /** Returns once the tables are whole and the views are built. See {@link Backup#run}. */
+  public static Outcome run(
+      List<String> contacts, Optional<Login> login, Place place, Options options, Consumer<String> report)
       throws InterruptedException {
-    BackupFiles files = new BackupFiles(place);
-    BackupManifest manifest = files.readManifest();
-    SavedCatalog catalog = files.readCatalog(manifest).withExpiryPaused(!expires);
+    Repository repository = new Repository(place);
+    Repository.Finished found = repository.find(options.backup());
+    BackupManifest manifest = found.manifest();
+    if (found.number() == 0 && options.mover() == Mover.NODES) {
+      throw new BackupException("%s holds a backup of an earlier release: restore it without --by-nodes".formatted(place));
+    }
+    SavedCatalog catalog = repository.files.readCatalog(manifest).withExpiryPaused(!options.expires());
     try (Members members = new Members(contacts, login, report)) {
       report.accept(
           "restoring backup %s of %s, with version %d"
               .formatted(manifest.id(), manifest.startedAt(), manifest.version()));
-      new Restore(members, files, manifest, report).fill(catalog);
+      Jobs jobs = new Jobs(options.mover(), members, repository.files, found.number(), manifest.id());
+      Restore restore = new Restore(jobs, manifest, report);
+      restore.fill(catalog);
+      return new Outcome(manifest, restore.rows.get());
     }
-    return manifest;
   }
 
   private void fill(SavedCatalog catalog) throws InterruptedException {
     // Once begun, a cluster takes no other backup. So damage must be found before that.
-    forEachBlock("checked", _ -> {});
+    runAll("checked", file -> new Job.Check(List.of(file)), shard -> new Job.Check(shard.files()));
     boolean loads = members.call(BackupCall.beginRestore(backup, catalog, manifest.version()));
     if (loads) {
-      report.accept("all files are intact. Loading %,d rows".formatted(manifest.rows()));
-      forEachBlock("loaded", block -> members.call(BackupCall.load(backup, block)));
+      report.accept("all files are intact. Loading %,.1f MB".formatted((double) manifest.bytes() / 1e6));
+      runAll("loaded", Job.LoadBlocks::new, Job.LoadShard::new);
     } else {
       report.accept(
           "an interrupted run has restored the tables, so nothing is loaded, and later changes stay");
@@ -111,22 +121,21 @@ public final class Restore {
     }
   }
 
-  private void forEachBlock(String done, BlockTask task) throws InterruptedException {
-    Queue<BackupManifest.Entry> left = new ConcurrentLinkedQueue<>(manifest.data());
+  private void runAll(
+      String done, Function<BackupManifest.Entry, Job> ofFile, Function<BackupManifest.SavedShard, Job> ofShard)
+      throws InterruptedException {
+    List<Part> parts = new ArrayList<>();
+    manifest.data().forEach(file -> parts.add(new Part(ofFile.apply(file), file.bytes())));
+    manifest.shards().forEach(shard -> parts.add(new Part(ofShard.apply(shard), shard.bytes())));
+    long totalBytes = manifest.bytes();
     AtomicLong bytes = new AtomicLong();
-    AtomicLong rows = new AtomicLong();
-    Workers.run(
-        WORKERS_FOR_EACH_NODE * members.all().size(),
-        () -> {
-          for (BackupManifest.Entry entry = left.poll(); entry != null; entry = left.poll()) {
-            for (BackupBlock block : files.readData(entry)) {
-              task.take(block);
-              bytes.addAndGet(block.encodedRows().array().length);
-              rows.addAndGet(BackupFiles.rowsIn(block));
-            }
-          }
+    jobs.forEach(
+        parts,
+        part -> {
+          rows.addAndGet(jobs.run(part.job()).count());
+          bytes.addAndGet(part.bytes());
         },
-        () -> "%s %d%%: %,d rows".formatted(done, 100 * bytes.get() / manifest.bytes(), rows.get()),
+        () -> "%s %d%%".formatted(done, 100 * bytes.get() / totalBytes),
         report);
   }
 
@@ -146,9 +155,10 @@ public final class Restore {
   private void awaitViews() throws InterruptedException {
     AtomicReference<BackupCall.ViewsLeft> left =
         new AtomicReference<>(members.call(BackupCall.viewsToBuild()));
-    Workers.run(
+    Workers.forEach(
+        new ConcurrentLinkedQueue<>(List.of(left)),
         1,
-        () -> {
+        _ -> {
           while (left.get().count() > 0) {
             Thread.sleep(VIEW_POLL);
             left.set(members.call(BackupCall.viewsToBuild()));

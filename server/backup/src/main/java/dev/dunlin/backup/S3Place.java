@@ -1,5 +1,8 @@
 package dev.dunlin.backup;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.OptionalLong;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -43,11 +46,14 @@ final class S3Place implements Place {
   private static final BackoffStrategy PAUSES =
       BackoffStrategy.exponentialDelayWithoutJitter(Duration.ofMillis(100), Duration.ofSeconds(4));
 
+  private static final List<String> VARIABLES = List.of("AWS_REGION", "AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN");
+
   private final String bucket;
 
   /** Empty, or ends with a slash. */
   private final String prefix;
 
+  private final Map<String, String> settings = new TreeMap<>();
   private final S3Client client;
 
   S3Place(String text, Map<String, String> environment) {
@@ -58,6 +64,9 @@ final class S3Place implements Place {
     if (bucket.isEmpty()) {
       throw new BackupException("'%s' names no bucket".formatted(text));
     }
+    for (String variable : VARIABLES) {
+ find(environment, variable).ifPresent(value -> settings.put(variable, value));
+ }
     String region = require(environment, "AWS_REGION");
     client =
         S3Client.builder()
@@ -69,8 +78,8 @@ final class S3Place implements Place {
                         .orElse("https://s3.%s.amazonaws.com".formatted(region))))
             .forcePathStyle(true)
             .defaultsMode(DefaultsMode.LEGACY)
-            .overrideConfiguration(settings ->
-                settings
+            .overrideConfiguration(overrides ->
+                overrides
                     .defaultProfileFile(ProfileFile.aggregator().build())
                     .retryStrategy(retries()))
             // Many stores refuse the SDK's trailing checksums, and the manifest has our own.
@@ -113,12 +122,67 @@ final class S3Place implements Place {
   }
 
   @Override
+  public void put(String name, byte[] contents) {
+    try {
+      client.putObject(request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(contents));
+    } catch (SdkException failure) {
+      throw failed("write", name, failure);
+    }
+  }
+
+  @Override
   public Optional<byte[]> read(String name) {
+    return get(name, null);
+  }
+
+  @Override
+  public Optional<byte[]> read(String name, long offset, int length) {
+    return get(name, "bytes=" + offset + "-" + (offset + length - 1));
+  }
+
+  @Override
+  public OptionalLong length(String name) {
+    try {
+      return OptionalLong.of(client.headObject(request -> request.bucket(bucket).key(prefix + name)).contentLength());
+    } catch (NoSuchKeyException _) {
+      return OptionalLong.empty();
+    } catch (SdkException failure) {
+      throw failed("read", name, failure);
+    }
+  }
+
+  @Override
+  public List<String> list(String start) {
+    try {
+      return client
+          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix + start))
+          .contents()
+          .stream()
+          .map(object -> object.key().substring(prefix.length()))
+          .toList();
+    } catch (SdkException failure) {
+      throw failed("list", "", failure);
+    }
+  }
+
+  @Override
+  public void delete(String name) {
+    try {
+      client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
+    } catch (SdkException failure) {
+      throw failed("delete", name, failure);
+    }
+  }
+
+  @Override
+  public Map<String, String> settings() {
+    return settings;
+  }
+
+  private Optional<byte[]> get(String name, @Nullable String range) {
     try {
       return Optional.of(
-          client
-              .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
-              .asByteArrayUnsafe());
+          client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name).range(range)).asByteArrayUnsafe());
     } catch (NoSuchKeyException _) {
       return Optional.empty();
     } catch (SdkException failure) {

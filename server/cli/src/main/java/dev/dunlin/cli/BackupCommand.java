@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import java.io.PrintWriter;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.backup.Backup;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Spec;
 /** {@code dunlin backup}. */
 @Command(
     name = "backup",
-    description = "Save one version of a running cluster.",
+    description = "Save one version of a running cluster. Files that the place has are not sent again.",
     footer = BackupOptions.S3_HELP)
 final class BackupCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
@@ -24,12 +25,20 @@ final class BackupCommand implements Callable<Integer> {
       names = "--to",
       required = true,
       paramLabel = "PLACE",
-      description = "A new or empty folder, or s3://bucket/prefix.")
+      description = "A folder or s3://bucket/prefix: new, empty, or with this cluster's earlier backups.")
   private String place = "";
 
   @Override
   public Integer call() throws InterruptedException {
-    options.run(Backup::run, place, "saved", requireNonNull(spec).commandLine().getOut());
+    PrintWriter out = requireNonNull(spec).commandLine().getOut();
+    options.run(
+        (contacts, login, to) -> {
+          Backup.Outcome saved = Backup.run(contacts, login, to, options.mover(), out::println);
+          return "backup %s is saved: version %d, number %d in its place, %s, of which %s were sent"
+              .formatted(saved.manifest().id(), saved.manifest().version(), saved.number(), BackupOptions.megabytes(saved.manifest().bytes()), BackupOptions.megabytes(saved.sentBytes()));
+        },
+        place,
+        out);
     return 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import dev.dunlin.backup.Mover;
 import dev.dunlin.backup.BackupException;
 import dev.dunlin.backup.BackupManifest;
 import dev.dunlin.backup.Place;
@@ -19,10 +20,15 @@ final class BackupOptions {
       "%nAn s3:// place needs AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. It also takes"
           + " AWS_SESSION_TOKEN, and AWS_ENDPOINT_URL for a store other than AWS.";
 
+  static final String PLACE_HELP = "A folder, or s3://bucket/prefix.";
+
+  /** Gives the line that says what it has done. */
   interface Job {
-    BackupManifest run(
-        List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
-        throws InterruptedException;
+    String run(List<String> contacts, Optional<Login> login, Place place) throws InterruptedException;
+  }
+
+  interface PlaceJob {
+    void run(Place place) throws InterruptedException;
   }
 
   @Option(
@@ -33,19 +39,31 @@ final class BackupOptions {
       defaultValue = "127.0.0.1:" + ClusterOptions.PORT_DEFAULT)
   private List<Address> contacts = List.of();
 
-  void run(Job job, String placeName, String done, PrintWriter out) throws InterruptedException {
+  @Option(
+      names = "--by-nodes",
+      description = "The nodes write or read the files themselves, all at once. They get the keys to S3, or must all share the folder.")
+  private boolean isByNodes;
+
+  Mover mover() {
+    return isByNodes ? Mover.NODES : Mover.COMMAND;
+  }
+
+  void run(Job job, String placeName, PrintWriter out) throws InterruptedException {
     List<String> addresses = contacts.stream().map(Address::toString).toList();
     long startNanos = System.nanoTime();
+    in(placeName, place -> {
+      String done = job.run(addresses, Login.find(addresses), place);
+      out.printf("%s, in %.1f s%n", done, Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
+    });
+  }
+
+  static String megabytes(long bytes) {
+    return "%,.1f MB".formatted((double) bytes / 1e6);
+  }
+
+  static void in(String placeName, PlaceJob job) throws InterruptedException {
     try (Place place = Place.of(placeName, System.getenv())) {
-      BackupManifest manifest = job.run(addresses, Login.find(addresses), place, out::println);
-      out.printf(
-          "backup %s is %s: version %d, %,d rows, %,.1f MB, in %.1f s%n",
-          manifest.id(),
-          done,
-          manifest.version(),
-          manifest.rows(),
-          manifest.bytes() / 1e6,
-          Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
+      job.run(place);
     } catch (BackupException failure) {
       throw new CommandFailure(String.valueOf(failure.getMessage()));
     } catch (SqlException error) {

@@ -44,6 +44,8 @@ import picocli.CommandLine.ScopeType;
       SalvageCommand.class,
       AcceptCopyCommand.class,
       BackupCommand.class,
+      BackupsCommand.class,
+      PruneCommand.class,
       RestoreCommand.class,
       SqlCommand.class,
     })

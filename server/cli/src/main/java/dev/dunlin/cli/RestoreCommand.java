@@ -1,5 +1,8 @@
 package dev.dunlin.cli;
 
+import dev.dunlin.backup.BackupManifest;
+import java.util.Optional;
+import java.io.PrintWriter;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.backup.Restore;
@@ -27,19 +30,28 @@ final class RestoreCommand implements Callable<Integer> {
       names = "--from",
       required = true,
       paramLabel = "PLACE",
-      description = "The backup's folder, or s3://bucket/prefix.")
+      description = BackupOptions.PLACE_HELP)
   private String place = "";
+
+  @Option(names = "--backup", paramLabel = "NUMBER_OR_ID", description = "Default: the newest.")
+  private Optional<String> backup = Optional.empty();
 
   @Option(names = "--expire", description = EXPIRE_HELP)
   private boolean expires;
 
   @Override
   public Integer call() throws InterruptedException {
+    PrintWriter out = requireNonNull(spec).commandLine().getOut();
+    Restore.Options chosen = new Restore.Options(backup, expires, options.mover());
     options.run(
-        (contacts, login, from, report) -> Restore.run(contacts, login, from, expires, report),
+        (contacts, login, from) -> {
+          Restore.Outcome restored = Restore.run(contacts, login, from, chosen, out::println);
+          BackupManifest manifest = restored.manifest();
+          return "backup %s is restored: version %d, %,d rows, %s"
+              .formatted(manifest.id(), manifest.version(), restored.rows(), BackupOptions.megabytes(manifest.bytes()));
+        },
         place,
-        "restored",
-        requireNonNull(spec).commandLine().getOut());
+        out);
     return 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import dev.dunlin.backup.Repository;
 import static dev.dunlin.cli.EveryKind.assertFails;
 import static dev.dunlin.cli.EveryKind.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -48,6 +49,8 @@ class BackupCommandTest {
   /** Later releases must restore this. Never make it again: give a new format its own. */
   private static final Path FORMAT_1 = Path.of("src/test/resources/dev/dunlin/cli/backup-format-1");
 
+  private static final String MANIFEST = "manifest-000001";
+
   @TempDir private static Path shared;
   private static LocalCluster original;
   private static Path saved;
@@ -61,7 +64,7 @@ class BackupCommandTest {
     original = Run.cluster(shared.resolve("original"), 3, "--shards-per-node=3");
     EveryKind.create(original);
     saved = shared.resolve("new/backup");
-    assertThat(backUp(original, saved).assertSuccess()).contains("is saved", "268 rows");
+    assertThat(backUp(original, saved).assertSuccess()).contains("is saved", "number 1");
     savedVersion = versionOf(saved);
     sql(original, "UPDATE accounts SET balance = 0 WHERE id > 100");
   }
@@ -104,6 +107,7 @@ class BackupCommandTest {
     Path again = folder.resolve("again");
     backUp(larger, again).assertSuccess();
     restore(larger, saved).assertFailure("a restore needs a new cluster");
+    backUp(larger, saved).assertFailure("holds the backups of another cluster");
     larger.nodes().forEach(NodeProcess::kill);
     larger.restart();
     EveryKind.check(larger, savedVersion);
@@ -153,11 +157,12 @@ class BackupCommandTest {
     sql(first, "ALTER TABLE " + pay + " SET (retention = '1 minute', expiry_paused = 'true')");
     sql(first, "CREATE TABLE other (at TIMESTAMPTZ) WITH (event_time = 'at', retention = '1 day')");
     Path overdue = folder.resolve("overdue");
-    assertThat(backUp(first, overdue).assertSuccess()).contains(" 100 rows");
+    backUp(first, overdue).assertSuccess();
     first.nodes().forEach(NodeProcess::kill);
 
     LocalCluster second = start("second", 3);
     String said = restore(second, overdue).assertSuccess();
+    assertThat(said).contains(" 100 rows");
     assertThat(
             sql(
                 second,
@@ -263,10 +268,12 @@ class BackupCommandTest {
     restore(cluster, folder.resolve("nothing")).assertFailure("there is no backup at");
 
     Path unfinished = copy("unfinished");
-    Files.delete(unfinished.resolve("manifest"));
+    Files.delete(unfinished.resolve(MANIFEST));
     restore(cluster, unfinished).assertFailure(unfinished + " is unfinished");
 
-    for (String name : List.of("manifest", "catalog", "data-000001")) {
+    BackupManifest manifest = manifestOf(saved);
+    String data = manifest.files().getLast().name();
+    for (String name : List.of(MANIFEST, manifest.catalog().name(), data)) {
       Path flipped = copy("flipped-" + name);
       byte[] bytes = Files.readAllBytes(flipped.resolve(name));
       bytes[bytes.length / 2] ^= 1;
@@ -276,16 +283,16 @@ class BackupCommandTest {
     }
 
     Path cut = copy("cut");
-    Files.write(cut.resolve("data-000001"), new byte[1]);
-    restore(cluster, cut).assertFailure("its file data-000001 has 1 bytes in place of");
-    Files.delete(cut.resolve("data-000001"));
-    restore(cluster, cut).assertFailure("its file data-000001 is missing");
+    Files.write(cut.resolve(data), new byte[1]);
+    restore(cluster, cut).assertFailure("its file " + data + " has 1 bytes in place of");
+    Files.delete(cut.resolve(data));
+    restore(cluster, cut).assertFailure("its file " + data + " is missing");
 
     Path later = copy("later");
-    byte[] digest = MessageDigest.getInstance("SHA-256").digest("2\n{}".getBytes(UTF_8));
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest("3\n{}".getBytes(UTF_8));
     Files.writeString(
-        later.resolve("manifest"), "dunlin backup 2 " + HexFormat.of().formatHex(digest) + "\n{}");
-    restore(cluster, later).assertFailure("needs a later release of Dunlin: it has format 2");
+        later.resolve(MANIFEST), "dunlin backup 3 " + HexFormat.of().formatHex(digest) + "\n{}");
+    restore(cluster, later).assertFailure("needs a later release of Dunlin: it has format 3");
 
     restore(cluster, FORMAT_1).assertSuccess();
     EveryKind.check(cluster, versionOf(FORMAT_1), true);
@@ -295,9 +302,9 @@ class BackupCommandTest {
   void aRestoreThatIsCutOffShowsNothingAndCanBeRunAgain() throws Exception {
     LocalCluster cluster = start("new", 3);
     Path vanishing = copy("vanishing");
-    List<Path> data = files(vanishing).stream().filter(file -> isData(file)).sorted().toList();
+    Path last = vanishing.resolve(manifestOf(vanishing).files().getLast().name());
     Consumer<String> loseLastFile =
-        line -> assertThat(!line.contains("Loading") || data.getLast().toFile().delete()).isTrue();
+        line -> assertThat(!line.contains("Loading") || last.toFile().delete()).isTrue();
     assertThatThrownBy(() -> restoreFrom(cluster, vanishing.toString(), Map.of(), loseLastFile))
         .hasMessageContaining("is missing");
 
@@ -315,8 +322,8 @@ class BackupCommandTest {
   }
 
   @Test
-  void aBackupTakesOnlyAnEmptyPlaceAndKeepsItsFilesPrivate() throws Exception {
-    backUp(original, saved).assertFailure("holds a backup already");
+  void aBackupTakesNoPlaceWithOtherFilesAndKeepsItsFilesPrivate() throws Exception {
+    backUp(original, FORMAT_1).assertFailure("holds a backup of an earlier release");
     backUp(original, shared).assertFailure("is not empty");
     backUp(original, "gs://bucket/x").assertFailure("neither a folder nor s3://");
     for (Path file : files(saved)) {
@@ -342,7 +349,7 @@ class BackupCommandTest {
     Optional<Login> admin = Optional.of(Login.admin(credentials));
     try (Place place = Place.of(saved.toString(), Map.of());
         Place other = Place.of(folder.resolve("other").toString(), Map.of())) {
-      Restore.run(cluster.addresses(), admin, place, _ -> {});
+      assertThat(Restore.run(cluster.addresses(), admin, place, _ -> {}).rows()).isEqualTo(268);
 
       // Her password has come with the backup.
       Login ann = new Login("ann", "long and random", credentials.resolve(Login.ROOT_FILE));
@@ -360,7 +367,7 @@ class BackupCommandTest {
                 () -> channel.call(WireWriter.encode(BackupCall.checkpoint().request())).join())
             .hasMessageContaining("permission denied to back up or restore");
       }
-      assertThat(Backup.run(cluster.addresses(), admin, other, _ -> {}).rows()).isEqualTo(268);
+      assertThat(Backup.run(cluster.addresses(), admin, other, _ -> {}).sentBytes()).isPositive();
     }
   }
 
@@ -371,10 +378,10 @@ class BackupCommandTest {
       String place = "s3://" + S3Server.BUCKET + "/nightly/1";
       server.put("nightly/10/other", new byte[1]);
       BackupManifest manifest = backUpTo(place, settings, _ -> {});
-      assertThatThrownBy(() -> backUpTo(place + "/", settings, _ -> {}))
-          .hasMessageContaining("holds a backup already");
+      assertThatThrownBy(() -> backUpTo("s3://" + S3Server.BUCKET + "/nightly/10", settings, _ -> {}))
+          .hasMessageContaining("is not empty");
       try (Place taken = Place.of(place, settings)) {
-        assertThatThrownBy(() -> taken.create("started", new byte[1]))
+        assertThatThrownBy(() -> taken.create("started-000001", new byte[1]))
             .hasMessageContaining("could not write " + place + "/started");
       }
 
@@ -388,12 +395,13 @@ class BackupCommandTest {
       }
 
       LocalCluster cluster = start("new", 3);
-      String key = "nightly/1/" + manifest.data().getFirst().name();
+      String name = manifest.files().getLast().name();
+ String key = "nightly/1/" + name;
       byte[] intact =
           server.client.getObjectAsBytes(get -> get.bucket(S3Server.BUCKET).key(key)).asByteArray();
       server.put(key, new byte[intact.length]);
       assertThatThrownBy(() -> restoreFrom(cluster, place, settings, _ -> {}))
-          .hasMessageContaining(place + "/ is damaged: its file data-000001");
+          .hasMessageContaining(place + "/ is damaged: its file " + name);
       server.put(key, intact);
       restoreFrom(cluster, place, settings, _ -> {});
       for (String relation : List.of("accounts", "clicks", "typed", "by_tier")) {
@@ -419,7 +427,7 @@ class BackupCommandTest {
       String name, Map<String, String> settings, Consumer<String> report)
       throws InterruptedException {
     try (Place place = Place.of(name, settings)) {
-      return Backup.run(original.addresses(), Optional.empty(), place, report);
+      return Backup.run(original.addresses(), Optional.empty(), place, report).manifest();
     }
   }
 
@@ -431,9 +439,14 @@ class BackupCommandTest {
     }
   }
 
-  private static long versionOf(Path backup) throws IOException {
-    String json = Files.readString(backup.resolve("manifest")).split("\n", 2)[1];
-    return new JsonMapper().readTree(json).get("version").asLong();
+  private static long versionOf(Path backup) {
+    return manifestOf(backup).version();
+  }
+
+  private static BackupManifest manifestOf(Path backup) {
+    try (Place place = Place.of(backup.toString(), Map.of())) {
+      return new Repository(place).finished().toList().getLast().manifest();
+    }
   }
 
   private Path copy(String name) throws IOException {
@@ -444,9 +457,6 @@ class BackupCommandTest {
     return copy;
   }
 
-  private static boolean isData(Path file) {
-    return file.getFileName().toString().startsWith("data-");
-  }
 
   private static List<Path> files(Path backup) throws IOException {
     try (Stream<Path> files = Files.list(backup)) {

@@ -32,6 +32,8 @@ final class S3Server implements AutoCloseable {
   /** For a test's own looks and damage. */
   final S3Client client;
 
+  final int port;
+
   private final String endpoint;
   private final Process process;
 
@@ -59,11 +61,12 @@ final class S3Server implements AutoCloseable {
                 "-s3",
                 "-s3.config=" + identities,
                 "-s3.port.iceberg=0"));
-    int port = Address.freeLoopbackRange(2 * SERVICES.size()).getFirst().port();
+    port = Address.freeLoopbackRange(2 * SERVICES.size()).getFirst().port();
     endpoint = "http://127.0.0.1:" + port;
+    int next = port;
     for (String service : SERVICES) {
-      command.add("-%s.port=%d".formatted(service, port++));
-      command.add("-%s.port.grpc=%d".formatted(service, port++));
+      command.add("-%s.port=%d".formatted(service, next++));
+      command.add("-%s.port.grpc=%d".formatted(service, next++));
     }
     client =
         S3Client.builder()

@@ -1,5 +1,10 @@
 package dev.dunlin.node;
 
+import java.util.Optional;
+import dev.dunlin.backup.Mover;
+import dev.dunlin.backup.Place;
+import dev.dunlin.backup.Restore;
+import dev.dunlin.backup.Backup;
 import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -85,41 +90,12 @@ final class ReleasedFormatTest {
     }
   }
 
-  private static void restore(TestCluster from, TestCluster to) {
-    long id = 1;
-    Backups.Checkpoint checkpoint = from.database(0).backups().checkpoint().join();
-    SavedCatalog catalog = SavedCatalog.read(new WireReader(checkpoint.catalog().array()));
-    List<List<Backups.HeldShard>> held =
-        IntStream.range(0, 3)
-            .mapToObj(node -> from.database(node).backups().hold(id, checkpoint.epoch()).join())
-            .toList();
-    if (!held.stream()
-        .flatMap(List::stream)
-        .map(Backups.HeldShard::id)
-        .toList()
-        .containsAll(checkpoint.shards())) {
-      // As the backup command does, if a checkpoint has gone before it could be held.
-      restore(from, to);
-      return;
+  private void restore(TestCluster from, TestCluster to) throws IOException, InterruptedException {
+    try (Place place = Place.of(Files.createTempDirectory(directory, "backup").toString(), Map.of())) {
+      var _ = Backup.run(from.addresses(), Optional.empty(), place, _ -> {});
+      Restore.Options expiring = new Restore.Options(Optional.empty(), true, Mover.COMMAND);
+      var _ = Restore.run(to.addresses(), Optional.empty(), place, expiring, _ -> {});
     }
-    Backups target = to.database(0).backups();
-    target.beginRestore(id, catalog, checkpoint.version()).join();
-    Set<ShardId> left = new HashSet<>(checkpoint.shards());
-    for (int node = 0; node < 3; node++) {
-      Backups source = from.database(node).backups();
-      for (Backups.HeldShard shard : held.get(node)) {
-        if (left.remove(shard.id())) {
-          Backups.Section.wanted(shard.sections(), catalog).stream()
-              .flatMap(
-                  section -> source.read(id, shard.id(), section.id(), Arc.WHOLE).join().stream())
-              .map(block -> target.load(id, block))
-              .toList()
-              .forEach(CompletableFuture::join);
-        }
-      }
-    }
-    assertThat(left).isEmpty();
-    target.finishRestore(id, catalog, Instant.now()).join();
   }
 
   @Test

@@ -313,6 +313,13 @@ final class Run {
     }
   }
 
+  /** Where in the run the bytes of {@link #readPage} end. */
+  long endOfPage(int number) {
+    return number == pageCount() - 1
+        ? info.length()
+        : footer().offsets()[number] + footer().lengths()[number];
+  }
+
   /**
    * The checked bytes of a page's blocks and of the page itself. The last is followed by the
    * footer.

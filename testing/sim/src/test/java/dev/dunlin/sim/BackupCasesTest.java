@@ -226,19 +226,19 @@ class BackupCasesTest {
   void aHoldEndsUnlessItIsRenewed() {
     Backups backups = database.backups();
     original.write(database, 1, "INSERT INTO t VALUES (1, 1)");
-    long epoch = original.await(backups.checkpoint()).epoch();
-    Backups.HeldShard shard = original.await(backups.hold(BACKUP, epoch)).getFirst();
-    long section = shard.sections().getFirst().id();
+    Backups.Scope scope = original.await(backups.checkpoint()).scope();
+    Backups.HeldShard shard = original.await(backups.hold(BACKUP, scope)).stream().filter(each -> !each.segments().isEmpty()).findFirst().orElseThrow();
     long mostMicros = Backups.HOLD_MILLIS * 900;
 
     original.scheduler.runFor(mostMicros);
-    original.await(backups.hold(BACKUP, epoch));
+    assertThat(original.await(backups.renew(BACKUP))).isTrue();
     original.scheduler.runFor(mostMicros);
-    assertThat(original.outcome(backups.read(BACKUP, shard.id(), section, Arc.WHOLE)))
+    assertThat(original.outcome(backups.read(BACKUP, shard.id(), 0, 0, 1)))
         .isEqualTo(Console.DONE);
     original.scheduler.runFor(mostMicros);
-    assertThat(original.outcome(backups.read(BACKUP, shard.id(), section, Arc.WHOLE)))
+    assertThat(original.outcome(backups.read(BACKUP, shard.id(), 0, 0, 1)))
         .isEqualTo(SqlState.VERSION_TOO_OLD);
+    assertThat(original.await(backups.renew(BACKUP))).isFalse();
   }
 
   private static SavedCatalog asFormat7(SavedCatalog saved) {
@@ -269,11 +269,9 @@ class BackupCasesTest {
     Set<ShardId> left = new HashSet<>(checkpoint.shards());
     for (NodeProcess node : from.cluster.processes()) {
       Backups source = node.database().backups();
-      for (Backups.HeldShard shard : from.await(source.hold(BACKUP, checkpoint.epoch()))) {
-        List<Backups.Section> sections = left.remove(shard.id()) ? shard.sections() : List.of();
-        for (Backups.Section section : Backups.Section.wanted(sections, catalog)) {
-          for (BackupBlock block :
-              from.await(source.read(BACKUP, shard.id(), section.id(), Arc.WHOLE))) {
+      for (Backups.HeldShard shard : from.await(source.hold(BACKUP, checkpoint.scope()))) {
+        if (left.remove(shard.id())) {
+          for (BackupBlock block : HeldRows.of(source, BACKUP, shard, from::await)) {
             to.await(target.load(BACKUP, block));
           }
         }

@@ -1,5 +1,9 @@
 package dev.dunlin.sim;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.groupingBy;
 import static dev.dunlin.sim.check.Invariant.BACKUPS_ARE_ONE_VERSION;
 import static dev.dunlin.sim.check.Invariant.CLUSTER_GETS_LIVE_AGAIN;
 import static dev.dunlin.sim.check.Invariant.RESTORES_ARE_WHOLE;
@@ -119,9 +123,9 @@ class BackupRestoreTest {
     Map<NodeProcess, List<Backups.HeldShard>> held = new LinkedHashMap<>();
     do {
       checkpoint = insist(stage.cluster, database -> database.backups().checkpoint());
-      long epoch = checkpoint.epoch();
+      Backups.Scope scope = checkpoint.scope();
       Map<NodeProcess, CompletableFuture<List<Backups.HeldShard>>> holds = new LinkedHashMap<>();
-      stage.cluster.processes().forEach(one -> holds.put(one, backupsOf(one).hold(BACKUP, epoch)));
+      stage.cluster.processes().forEach(one -> holds.put(one, backupsOf(one).hold(BACKUP, scope)));
       holds.forEach((one, hold) -> held.put(one, answer(stage.cluster, hold).orElse(List.of())));
     } while (checkpoint.shards().stream().anyMatch(shard -> holders(held, shard).size() < 2));
     assertThat(checkpoint.version()).isGreaterThanOrEqualTo(versionSeen);
@@ -132,26 +136,16 @@ class BackupRestoreTest {
     SavedCatalog catalog = SavedCatalog.read(new WireReader(checkpoint.catalog().array()));
     List<BackupBlock> blocks = new ArrayList<>();
     for (ShardId shard : checkpoint.shards()) {
-      Map<NodeProcess, Backups.HeldShard> holders = holders(held, shard);
-      List<Backups.Section> sections = holders.values().iterator().next().sections();
-      for (Backups.Section section : Backups.Section.wanted(sections, catalog)) {
-        for (Arc arc : List.of(new Arc(0, Arc.TURN / 3), new Arc(Arc.TURN / 3, Arc.TURN))) {
-          List<List<BackupBlock>> copies =
-              holders.keySet().stream()
-                  .filter(stage.cluster.processes()::contains)
-                  .map(one -> backupsOf(one).read(BACKUP, shard, section.id(), arc))
-                  .map(read -> answer(stage.cluster, read).orElseThrow())
-                  .toList();
-          BACKUPS_ARE_ONE_VERSION.require(
-              copies.stream()
-                      .map(copy -> rows(copy.stream().map(BackupBlock::rows).toList()))
-                      .distinct()
-                      .count()
-                  == 1,
-              () -> "the replicas of %s differ in %s".formatted(shard, section));
-          blocks.addAll(copies.getFirst());
-        }
-      }
+      List<List<BackupBlock>> copies =
+          holders(held, shard).entrySet().stream()
+              .filter(holder -> stage.cluster.processes().contains(holder.getKey()))
+              .map(holder ->
+                  HeldRows.of(backupsOf(holder.getKey()), BACKUP, holder.getValue(), read -> answer(stage.cluster, read).orElseThrow()))
+              .toList();
+      BACKUPS_ARE_ONE_VERSION.require(
+          copies.stream().map(BackupRestoreTest::rowsByKindAndOwner).distinct().count() == 1,
+          () -> "the replicas of %s differ".formatted(shard));
+      blocks.addAll(copies.getFirst());
     }
     return new Saved(checkpoint.version(), catalog, blocks);
   }
@@ -271,5 +265,11 @@ class BackupRestoreTest {
         .flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch::row))
         .sorted(Comparator.comparingInt(List::hashCode))
         .toList();
+  }
+
+  private static Map<String, List<List<Object>>> rowsByKindAndOwner(List<BackupBlock> blocks) {
+    return blocks.stream()
+        .collect(groupingBy(block -> block.kind() + " " + block.owner(),
+            mapping(BackupBlock::rows, collectingAndThen(toList(), BackupRestoreTest::rows))));
   }
 }

@@ -1,5 +1,11 @@
 package dev.dunlin.engine.machine.shard;
 
+import java.util.function.LongPredicate;
+import java.util.function.Consumer;
+import dev.dunlin.segment.Segment;
+import dev.dunlin.segment.Excerpt;
+import dev.dunlin.segment.Directory;
+import dev.dunlin.segment.ByteSource;
 import static dev.dunlin.engine.machine.shard.OutcomeStore.longs;
 
 import dev.dunlin.core.Arc;
@@ -37,8 +43,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
- * Turns a shard's stores at a checkpoint into the blocks of a backup. It reads only immutable
- * files, so any thread may make one, and no worker is involved.
+ * Says which of a shard's stores a backup has, and turns their saved segments into the blocks of a
+ * restore. One thread uses it, on a node or in the command.
  */
 public final class ShardExport {
   /** Each read touches a block of every run at both of its ends, so shorter ones waste work. */
@@ -50,45 +56,87 @@ public final class ShardExport {
   /** Packed lengths tell little of unpacked ones, so a read counts what it really holds. */
   private static final long READ_BYTES_MAX = 16 << 20;
 
+  private static final long INDEX_BYTES_MAX = 4 << 20;
+
+  /** Ends the read of an arc, which is then read in halves. */
+  private static final class TooManyRows extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
   private final HashRange range;
   private final SegmentManifest files;
   private final LsmTree state;
 
-  /** The caller keeps the files open meanwhile. */
-  public ShardExport(Shard shard, SegmentManifest files, SegmentSettings settings) {
-    this.files = files;
-    range = HashRange.of(shard);
-    state = new LsmTree(shard::holds, settings);
+  /** Takes the bytes of each of the shard's segments. */
+  public ShardExport(Backups.HeldShard shard, List<? extends ByteSource> bytes) {
+    List<Segment> segments = new ArrayList<>();
+    for (Backups.HeldSegment held : shard.segments()) {
+      ByteSource source = bytes.get(segments.size());
+      Directory directory = Directory.read(source, held.length(), held.directoryLength());
+      segments.add(new Segment(source, directory, held.isMixed()));
+    }
+    files = new SegmentManifest(shard.cut(), segments, () -> {});
+    range = shard.range();
+    state = new LsmTree(range::holds, SegmentSettings.DEFAULT);
+    state.limitCache(INDEX_BYTES_MAX);
     state.startFrom(files);
   }
 
-  public List<Backups.Section> sections() {
-    List<Backups.Section> sections = new ArrayList<>();
-    for (long store : files.stores()) {
-      kindOf(store)
-          .ifPresent(kind -> {
-            long arcs = isKeyed(store) ? 1 + rowsOf(store).scanCostRows() / ARC_ROWS : 1;
-            sections.add(new Backups.Section(store, kind, (int) Store.idOf(store), (int) arcs));
-          });
-    }
-    return sections;
+  /** What a backup has of some segments. */
+  public static List<Excerpt> excerpts(SegmentManifest files, Backups.Scope scope) {
+    Set<Integer> tables = Set.copyOf(scope.tables());
+    Set<Integer> sources = Set.copyOf(scope.sources());
+    LongPredicate isSaved =
+        store -> {
+          int owner = (int) Store.idOf(store);
+          return kindOf(store)
+              .map(kind ->
+                  switch (kind) {
+                    case ROWS, TOMBSTONES, KEY_ORDER -> tables.contains(owner);
+                    case SOURCE_POSITIONS -> sources.contains(owner);
+                    case WRITES, FORGOTTEN_WRITES -> true;
+                  })
+              .orElse(Store.ANSWERS.has(store));
+        };
+    return files.segments().stream()
+        .map(segment -> new Excerpt(segment, isSaved))
+        .filter(excerpt -> !excerpt.isEmpty())
+        .toList();
   }
 
-  /** See {@link Backups#read}. */
-  public List<BackupBlock> read(long store, Arc arc) {
+  /** Every replica's segments give the same rows. It holds only a few blocks at a time. */
+  public void forEachBlock(Consumer<BackupBlock> out) {
+    for (long store : files.stores()) {
+      if (kindOf(store).isPresent()) {
+        long arcs = isKeyed(store) ? 1 + rowsOf(store).scanCostRows() / ARC_ROWS : 1;
+        for (long arc = 0; arc < arcs; arc++) {
+          export(store, new Arc(Arc.TURN * arc / arcs, Arc.TURN * (arc + 1) / arcs), out);
+        }
+      }
+    }
+  }
+
+  private void export(long store, Arc arc, Consumer<BackupBlock> out) {
+    List<BackupBlock> blocks;
+    try {
+      blocks = read(store, arc);
+    } catch (TooManyRows _) {
+      long middle = (arc.from() + arc.to()) / 2;
+      export(store, new Arc(arc.from(), middle), out);
+      export(store, new Arc(middle, arc.to()), out);
+      return;
+    }
+    blocks.forEach(out);
+  }
+
+  private List<BackupBlock> read(long store, Arc arc) {
     Kind kind = kindOf(store).orElseThrow();
     LongConsumer charge = limitFor(store, arc);
     List<Batch> parts = new ArrayList<>();
-    // Another replica may list a store whose rows have all cancelled out here.
-    if (files.layoutOf(store).isPresent()) {
-      rowsOf(store)
-          .scan(
-              arc,
-              part -> {
-                charge.accept(RowBytes.of(part));
-                parts.add(part);
-              });
-    }
+    rowsOf(store).scan(arc, part -> {
+      charge.accept(RowBytes.of(part));
+      parts.add(part);
+    });
     if (parts.isEmpty()) {
       return List.of();
     }
@@ -118,7 +166,7 @@ public final class ShardExport {
     AtomicLong held = new AtomicLong();
     return bytes -> {
       if (held.addAndGet(bytes) > READ_BYTES_MAX && isDivisible) {
-        throw new SqlException(SqlState.LIMIT_EXCEEDED, "the arc has too many rows for one read");
+        throw new TooManyRows();
       }
     };
   }

@@ -1,5 +1,6 @@
 package dev.dunlin.serve.direct;
 
+import java.util.concurrent.Executor;
 import dev.dunlin.connect.kafka.Progress;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.MalformedException;
@@ -61,23 +62,31 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
     return new BackupCall<>(out -> out.writeByte('C'), Backups.Checkpoint::read);
   }
 
-  public static BackupCall<List<Backups.HeldShard>> hold(long backup, long epoch) {
+  public static BackupCall<List<Backups.HeldShard>> hold(long backup, Backups.Scope scope) {
     return new BackupCall<>(
-        out -> out.writeByte('H').writeLong(backup).writeLong(epoch),
+        out -> scope.write(out.writeByte('H').writeLong(backup)),
         in -> in.readList(Backups.HeldShard::read));
   }
 
-  public static BackupCall<List<BackupBlock>> read(
-      long backup, ShardId shard, long section, Arc arc) {
+  public static BackupCall<byte[]> read(long backup, ShardId shard, int segment, long offset, int length) {
     return new BackupCall<>(
         out ->
             out.writeByte('R')
                 .writeLong(backup)
                 .writeInt(shard.number())
-                .writeLong(section)
-                .writeLong(arc.from())
-                .writeLong(arc.to()),
-        in -> in.readList(BackupBlock::read));
+                .writeInt(segment)
+                .writeLong(offset)
+                .writeInt(length),
+        WireReader::readBytes);
+  }
+
+  /** See {@link BackupJobs}. */
+  public static BackupCall<String> job(String order) {
+    return new BackupCall<>(out -> out.writeByte('J').writeString(order), WireReader::readString);
+  }
+
+  public static BackupCall<Boolean> renew(long backup) {
+    return new BackupCall<>(out -> out.writeByte('N').writeLong(backup), WireReader::readBoolean);
   }
 
   public static BackupCall<Boolean> release(long backup) {
@@ -122,23 +131,29 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
   }
 
   /** Starts an encoded call. The result writes its answer, on whichever thread the caller likes. */
-  static CompletableFuture<Consumer<WireWriter>> run(WireReader in, Database database) {
+  static CompletableFuture<Consumer<WireWriter>> run(WireReader in, Database database, Executor jobs) {
     Backups backups = database.backups();
     byte tag = in.readByte();
     return switch (tag) {
       case 'C' -> answering(backups.checkpoint(), Backups.Checkpoint::write);
       case 'H' ->
           answering(
-              backups.hold(in.readLong(), in.readLong()),
+              backups.hold(in.readLong(), Backups.Scope.read(in)),
               (shards, out) -> out.writeList(shards, Backups.HeldShard::write));
       case 'R' ->
           answering(
               backups.read(
                   in.readLong(),
                   new ShardId(in.readInt()),
-                  in.readLong(),
-                  new Arc(in.readLong(), in.readLong())),
-              (blocks, out) -> out.writeList(blocks, BackupBlock::write));
+in.readInt(), in.readLong(), in.readInt()),
+              (bytes, out) -> out.writeBytes(bytes.array()));
+      case 'J' -> {
+        String order = in.readString();
+        yield answering(
+            CompletableFuture.supplyAsync(() -> BackupJobs.load().run(order, backups), jobs),
+            (result, out) -> out.writeString(result));
+      }
+      case 'N' -> answering(backups.renew(in.readLong()), (isHeld, out) -> out.writeBoolean(isHeld));
       case 'X' -> {
         backups.release(in.readLong());
         yield CompletableFuture.completedFuture(_ -> {});

@@ -1,5 +1,7 @@
 package dev.dunlin.serve.direct;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Bytes;
@@ -23,6 +25,10 @@ final class BackupCalls {
 
   /** Neither an engine's thread nor the connection's may spend its time on whole blocks. */
   private static final Executor ASIDE = Thread::startVirtualThread;
+
+  /** A job computes for long, and would hold up the sessions that share a virtual thread's carrier. */
+  private final ExecutorService jobs =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("backup").factory());
 
   private final Database database;
   private final Principal principal;
@@ -67,14 +73,15 @@ final class BackupCalls {
             .exceptionally(failure -> DirectSession.failure(failure, SqlState.INTERNAL_ERROR)));
   }
 
-  /** Gives up a call whose last part has not come. */
+  /** Gives up a call whose last part has not come, and the jobs that run. */
   void close() {
+ var _ = jobs.shutdownNow();
     share.close();
   }
 
   private CompletableFuture<Response> run(byte[] call) {
     return CompletableFuture.completedFuture(new WireReader(call))
-        .thenComposeAsync(in -> BackupCall.run(in, database), ASIDE)
+        .thenComposeAsync(in -> BackupCall.run(in, database, jobs), ASIDE)
         .thenApplyAsync(write -> new Response.Backup(new Bytes(WireWriter.encode(write))), ASIDE);
   }
 
