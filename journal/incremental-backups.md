@@ -1,1 +1,42 @@
-# Incremental backups
+# Incremental backups that the nodes write
+
+[The first backup](online-backup.md) decoded every row, and passed it through one process. At 3 million rows a second, the 32 billion payments of six hours take three hours, each time.
+The goals were a second backup that moves at most 25% of the bytes after 10% of new data, a speed that grows with the nodes, and a p99 that rises by at most a quarter.
+
+## What is sent
+
+Only the design in bold was built. The others were weighed by reading.
+
+| design | verdict |
+|---|---|
+| Rows, in files by event time and hash, each skipped if its checksum is known | All replicas give the same files. But one revision spoils a file, so corrections that are spread over history send everything, and so does a table with no event time. Every backup decodes every row |
+| The difference from the last backup | A node would need the last backup's rows: a download of everything, or twice the disk, which a restart loses |
+| The deltas since the last backup's epoch | Merges cross that epoch, unless a stored pin forbids it for an hour. And epochs do not name their contents after a volume has been put back |
+| Whole segment files | They hold every view's state |
+| **The tables' runs of each segment, in files of 4 MiB that are skipped by checksum** | Nothing is decoded, and any pattern of writes costs what it has added to the tree |
+
+The first entry had ruled segments out, because they restore only into the same ring and tie a backup to the state's format. Neither holds any longer. Later releases must read today's stores anyway, and the code that made blocks of them just moved from the backup to the restore.
+
+The price: rows that a merge has rewritten are sent again, deleted rows stay in a backup until a merge removes them, and a backup cannot count its rows. Replicas merge by themselves, so the next backup asks the same node for a shard, and sends all of it if that node is gone.
+
+Copying bytes could have copied a flipped bit, which the decoder used to find. So a read goes through the pages' checksums, as a merge's copy does.
+
+## Who sends it
+
+A *job* saves one segment, checks one shard's files, or loads them. The same class runs in the command or on a node. The command stays the default, since a folder need not be shared and nodes need not reach S3.
+Trying the nodes first and falling back was weighed. But an outage of S3 looks like a node that cannot reach it, and the keys would go to the nodes unasked. A node first reads the backup's claim, so a folder that is not really shared gets an error, and no files.
+
+A restore reads the segments where they lie, through a cache of 128 stretches. Downloading them first would need disk for whole shards on the command's machine.
+
+A hold used to be renewed by asking for it again. A restarted node would then open other segments under the same numbers, which did no harm while reads gave rows. A renewal now never opens anything.
+
+## Pruning
+
+| design | verdict |
+|---|---|
+| Files named by checksum alone, and a lock between backups and prunes | A prune that dies leaves its lock, and stops the hourly backup. Breaking the lock by age is unsafe if it was only paused |
+| Delete only files that have been unused for a day | It rests on clocks, and on no backup taking that long |
+| **A file's name has the number of the backup that sent it, and a backup reuses only its base's files** | A file that no kept manifest names can never be wanted again, so even a prune that wakes a week late deletes nothing that matters |
+
+An interrupted backup's files are not reused, which the first design would have allowed.
+`PruningTest` lets backups and prunes cut into each other before any request, or die there.

@@ -1,0 +1,37 @@
+# Upgrades with no stop
+
+Every release up to 0.8 refused any other, so an upgrade stopped all nodes. [Keeping the views](upgrades-keep-views.md) made that stop short, but fraud detection was still off, and there was no way back.
+[The manual](../docs/internals/upgrades.md) has the protocol. The options below were weighed by reading, and only those in bold were built.
+
+## Choices
+
+| question | option | verdict |
+|---|---|---|
+| when behaviour changes | On each node, as it restarts | Nodes plan and judge by themselves, so they would disagree |
+| | By itself, once the last node has restarted | The operator could not watch the new release and then go back |
+| | **At a command** | One more step, and the only one that cannot be undone |
+| where the level is decided | In the catalog alone | Links and votes come before the catalog. An old process could be named between the check and the record |
+| | **In the roster first, and then in the catalog** | The check and the raise are one decision. It takes two steps, but the second existed |
+| what the roster knows of a member | Its release's levels | Any member's record changes with it, and only one bit is ever read |
+| | **Whether it is ahead** | A list that is empty outside upgrades |
+| members that are down | They do not count | Safe, but a node that flaps would be locked out by a step with no way back |
+| | **They count as they last ran** | The operator must start or remove them |
+| how an old process learns that it is too old | The handshake carries the present floor | Every link would need that state, and the simulator has no handshake |
+| | **Each of membership's messages starts with it** | It replaced their format's number, so it costs nothing |
+| a changed function | A `Meaning` for the thread | Views of two levels share operators and threads |
+| | **A new name, which the binder picks** | A view keeps the old results until it is replaced |
+
+The roster alone keeps an old process from acting. The mark in the folder is for the cases in which the roster is lost or goes back, as in a salvage.
+
+## What was found on the way
+
+- A notice that could not be read threw the exception of a damaged message, after the catalog had counted its epoch. If the barrier had come by a message, the node would have hung up and gone on without it. A write of an unknown kind passed for a notice on a spare, and was skipped. [Both now stop the node](bugs/unreadable-command-is-skipped.md).
+- `Catalog.level()` had the newest level as its default, and three wrappers between a session and the catalog did not pass it on. A binder that asked would have used the new function in a mixed cluster. It has no default now.
+- A dry run in a transaction judged by the newest level. It now takes the catalog's.
+
+## How it is tested
+
+The simulator has one build, so its two releases differ only in the levels that they claim. It raises the floor from 8 to 9, with the catalog at 9 all along. That tests the roster's part amid faults. The catalog's part needs a tenth level, which only the second build has.
+
+That build was to be a patch file. But a patch breaks when a line near it moves, so it is a list of short anchors with their replacements. Only the edited classes are compiled, which takes seconds, and they come first on the class path.
+The changed message is membership's. The engine's messages take the same gate from the roster, but no edit tries one.
