@@ -25,7 +25,7 @@ The roster alone keeps an old process from acting. The mark in the folder is for
 
 ## What was found on the way
 
-- A notice that could not be read threw the exception of a damaged message, after the catalog had counted its epoch. If the barrier had come by a message, the node would have hung up and gone on without it. A write of an unknown kind passed for a notice on a spare, and was skipped. [Both now stop the node](bugs/unreadable-command-is-skipped.md).
+- A notice that could not be read threw the exception of a damaged message, after the catalog had counted its epoch. If the barrier had come by a message, the node would have hung up and gone on without it. A write of an unknown kind passed for a notice on a spare, and was skipped. [Both now stop the node](bugs/unreadable-write-is-skipped.md#two-more-ways).
 - `Catalog.level()` had the newest level as its default, and three wrappers between a session and the catalog did not pass it on. A binder that asked would have used the new function in a mixed cluster. It has no default now.
 - A dry run in a transaction judged by the newest level. It now takes the catalog's.
 

@@ -9,3 +9,12 @@
 **Chosen against.** Decoding each piece before it is logged. That would decode every row twice, once on the event loop, and would not help against another release.
 
 **Test.** `RecoveryTest.aLoggedWriteThatCannotBeReadIsNotSkipped`, and `ExprCodecTest`.
+
+## Two more ways
+
+Both were found by reading, while [upgrades with no stop](../rolling-upgrades.md) were built.
+
+- A notice is decoded when its barrier arrives. The decoder's exception was that of a damaged message, so the engine closed the link and went on. The catalog had counted the epoch by then, and lacked the notice.
+- A shard tells inputs apart by their first byte, and took every unknown kind for a notice, which it leaves to the barrier.
+
+`Command.decodeLogged` now throws an exception that stops the node, and a shard decodes what it takes for a notice. `CatalogHistoryTest` and `LocalShardTest` have a test each.

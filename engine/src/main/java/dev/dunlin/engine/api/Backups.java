@@ -1,19 +1,17 @@
 package dev.dunlin.engine.api;
 
-import dev.dunlin.plan.connect.Connector;
-import dev.dunlin.engine.machine.protocol.HashRange;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.machine.protocol.BackupBlock;
+import dev.dunlin.engine.machine.protocol.HashRange;
 import dev.dunlin.plan.SavedCatalog;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * The steps of a backup and of a restore, as one node offers them. Any thread may call. The caller
@@ -76,7 +74,10 @@ public interface Backups {
       return new Scope(
           epoch,
           saved.storedTables().stream().map(RelationId::number).toList(),
-          saved.connectors().all().stream().map(Connector::id).toList());
+          IntStream.rangeClosed(1, saved.connectors().lastId())
+              .filter(saved.connectors()::isDropped)
+              .boxed()
+              .toList());
     }
 
     public void write(WireWriter out) {
@@ -97,10 +98,10 @@ public interface Backups {
     }
   }
 
-  /** A checkpoint, and the ids of the tables and sources that are to be saved of it. */
-  record Scope(long epoch, List<Integer> tables, List<Integer> sources) {
+  /** A checkpoint, the ids of the tables to save of it, and those of the sources to leave out. */
+  record Scope(long epoch, List<Integer> tables, List<Integer> droppedSources) {
     public void write(WireWriter out) {
-      out.writeLong(epoch).writeInts(tables).writeInts(sources);
+      out.writeLong(epoch).writeInts(tables).writeInts(droppedSources);
     }
 
     public static Scope read(WireReader in) {

@@ -1,29 +1,27 @@
 package dev.dunlin.engine.backup;
 
-import dev.dunlin.engine.machine.protocol.HashRange;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.dunlin.segment.Excerpt;
-import dev.dunlin.core.Bytes;
 import dev.dunlin.checkpoint.Checkpoints;
-import dev.dunlin.core.Arc;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Backups;
-import dev.dunlin.engine.machine.protocol.BackupBlock;
+import dev.dunlin.engine.machine.protocol.HashRange;
 import dev.dunlin.engine.machine.shard.ShardExport;
 import dev.dunlin.engine.replica.resident.Archive;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.DamagedSegmentError;
+import dev.dunlin.segment.Excerpt;
 import dev.dunlin.segment.SegmentManifest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -81,7 +79,8 @@ public final class HeldCheckpoints {
     return hold.listed;
   }
 
-  public CompletableFuture<Bytes> read(long backup, ShardId shard, int segment, long offset, int length) {
+  public CompletableFuture<Bytes> read(
+      long backup, ShardId shard, int segment, long offset, int length) {
     Hold hold = holds.get(backup);
     List<Excerpt> excerpts = hold == null ? null : hold.excerpts.get(shard);
     if (hold == null || excerpts == null) {
@@ -128,13 +127,7 @@ public final class HeldCheckpoints {
   private void listIfOpen(Hold hold) {
     if (hold.openingCount == 0 && !hold.isReleased) {
       List<Opened> all = List.copyOf(hold.shards.values());
-      readFiles(
-          hold,
-          () ->
-              all.stream()
-                  .map(each -> describe(hold, each))
-                  .toList(),
-          hold.listed);
+      readFiles(hold, () -> all.stream().map(each -> describe(hold, each)).toList(), hold.listed);
     }
   }
 
@@ -146,7 +139,8 @@ public final class HeldCheckpoints {
         HashRange.of(opened.shard()),
         opened.files().cut(),
         excerpts.stream()
-            .map(each -> new Backups.HeldSegment(each.length(), each.directoryLength(), each.isMixed()))
+            .map(each ->
+                new Backups.HeldSegment(each.length(), each.directoryLength(), each.isMixed()))
             .toList());
   }
 

@@ -1,10 +1,9 @@
 package dev.dunlin.engine.gateway;
 
-import dev.dunlin.core.SqlState;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Bytes;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
@@ -79,7 +78,8 @@ final class NodeBackups implements Backups {
   }
 
   @Override
-  public CompletableFuture<Bytes> read(long backup, ShardId shard, int segment, long offset, int length) {
+  public CompletableFuture<Bytes> read(
+      long backup, ShardId shard, int segment, long offset, int length) {
     return onEventLoop(() -> held.read(backup, shard, segment, offset, length));
   }
 

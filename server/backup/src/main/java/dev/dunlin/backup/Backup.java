@@ -1,24 +1,24 @@
 package dev.dunlin.backup;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.Queue;
-import java.util.Comparator;
-import java.util.HexFormat;
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.security.SecureRandom;
+import dev.dunlin.client.Login;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.client.Login;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.machine.protocol.HashRange;
 import dev.dunlin.plan.RestoreMarker;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /** Saves one version of a running cluster, and sends only the files that its place lacks. */
 public final class Backup {
@@ -39,7 +39,8 @@ public final class Backup {
   }
 
   /** As with the next method, through the command. */
-  public static Outcome run(List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
+  public static Outcome run(
+      List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
       throws InterruptedException {
     return run(contacts, login, place, Mover.COMMAND, report);
   }
@@ -51,7 +52,11 @@ public final class Backup {
    * @param report takes lines of progress
    */
   public static Outcome run(
-      List<String> contacts, Optional<Login> login, Place place, Mover mover, Consumer<String> report)
+      List<String> contacts,
+      Optional<Login> login,
+      Place place,
+      Mover mover,
+      Consumer<String> report)
       throws InterruptedException {
     Repository repository = new Repository(place);
     repository.requireOwn();
@@ -70,7 +75,10 @@ public final class Backup {
           repository.files.save(
               claim.number(),
               checkpoint.catalog().array(),
-              claim.base().map(base -> Map.of(base.catalog().sha256(), base.catalog())).orElse(Map.of()),
+              claim
+                  .base()
+                  .map(base -> Map.of(base.catalog().sha256(), base.catalog()))
+                  .orElse(Map.of()),
               backup.sentBytes);
       jobs.forEach(checkpoint.shards(), backup::save, backup::progress, report);
 
@@ -82,7 +90,9 @@ public final class Backup {
               startedAt.toString(),
               catalog,
               List.of(),
-              backup.saved.stream().sorted(Comparator.comparingLong(BackupManifest.SavedShard::firstHash)).toList());
+              backup.saved.stream()
+                  .sorted(Comparator.comparingLong(BackupManifest.SavedShard::firstHash))
+                  .toList());
       repository.finish(claim.number(), manifest);
       return new Outcome(claim.number(), manifest, backup.sentBytes.get());
     }
@@ -94,7 +104,8 @@ public final class Backup {
     // The halves of a split shard go on with its files.
     List<BackupManifest.SavedShard> before =
         earlier.stream().filter(each -> !each.range().intersect(range).isEmpty()).toList();
-    List<BackupManifest.Entry> known = before.stream().flatMap(each -> each.files().stream()).toList();
+    List<BackupManifest.Entry> known =
+        before.stream().flatMap(each -> each.files().stream()).toList();
     saved.add(
         jobs.members()
             .call(
@@ -106,12 +117,18 @@ public final class Backup {
   }
 
   private BackupManifest.SavedShard saveFrom(
-      Members.Member member, Backups.HeldShard shard, List<BackupManifest.Entry> known) throws InterruptedException {
+      Members.Member member, Backups.HeldShard shard, List<BackupManifest.Entry> known)
+      throws InterruptedException {
     List<BackupManifest.SavedSegment> segments = new ArrayList<>();
     for (Backups.HeldSegment segment : shard.segments()) {
       Job.Result result =
-          jobs.runOn(member, new Job.Save(jobs.number(), shard.id().number(), segments.size(), segment.length(), known));
-      segments.add(new BackupManifest.SavedSegment(segment.directoryLength(), segment.isMixed(), result.files()));
+          jobs.runOn(
+              member,
+              new Job.Save(
+                  jobs.number(), shard.id().number(), segments.size(), segment.length(), known));
+      segments.add(
+          new BackupManifest.SavedSegment(
+              segment.directoryLength(), segment.isMixed(), result.files()));
       readBytes.addAndGet(segment.length());
       sentBytes.addAndGet(result.count());
     }
@@ -120,6 +137,10 @@ public final class Backup {
 
   private String progress() {
     return "%d of %d shards: %,.0f MB read, %,.0f MB sent"
-        .formatted(saved.size(), held.checkpoint.shards().size(), (double) readBytes.get() / 1e6, (double) sentBytes.get() / 1e6);
+        .formatted(
+            saved.size(),
+            held.checkpoint.shards().size(),
+            (double) readBytes.get() / 1e6,
+            (double) sentBytes.get() / 1e6);
   }
 }

@@ -1,19 +1,20 @@
 package dev.dunlin.backup;
 
-import tools.jackson.databind.DeserializationFeature;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.HexFormat;
-import java.util.function.Function;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
+
+import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.plan.SavedCatalog;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.MalformedException;
-import dev.dunlin.plan.SavedCatalog;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes and reads single files of a place, and refuses those that are missing or damaged. */
@@ -34,7 +35,9 @@ final class BackupFiles {
 
   static byte[] encode(BackupManifest manifest) {
     String json = JSON.writeValueAsString(manifest) + "\n";
-    return "dunlin backup %d %s\n%s".formatted(FORMAT, signature(FORMAT, json), json).getBytes(UTF_8);
+    return "dunlin backup %d %s\n%s"
+        .formatted(FORMAT, signature(FORMAT, json), json)
+        .getBytes(UTF_8);
   }
 
   BackupManifest decodeManifest(String name, byte[] bytes) {
@@ -56,7 +59,10 @@ final class BackupFiles {
    * @param sentBytes counts what it writes
    */
   BackupManifest.Entry save(
-      int backup, byte[] contents, Map<String, BackupManifest.Entry> earlier, AtomicLong sentBytes) {
+      int backup,
+      byte[] contents,
+      Map<String, BackupManifest.Entry> earlier,
+      AtomicLong sentBytes) {
     String sha256 = sha256(contents);
     BackupManifest.Entry known = earlier.get(sha256);
     // A rule of the bucket or a careless hand may have deleted it.
@@ -74,8 +80,8 @@ final class BackupFiles {
   }
 
   void check(BackupManifest.Entry entry) {
- var _ = read(entry, WireReader::remaining);
- }
+    var _ = read(entry, WireReader::remaining);
+  }
 
   <T> T read(BackupManifest.Entry entry, Function<WireReader, T> decode) {
     byte[] bytes = place.read(entry.name()).orElseThrow(() -> missing(entry.name()));

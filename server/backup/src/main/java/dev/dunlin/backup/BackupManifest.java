@@ -1,12 +1,12 @@
 package dev.dunlin.backup;
 
+import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.api.Backups;
+import dev.dunlin.engine.machine.protocol.HashRange;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import dev.dunlin.core.ShardId;
-import dev.dunlin.engine.api.Backups;
-import dev.dunlin.engine.machine.protocol.HashRange;
 
 /**
  * The list of a backup's files, which is written last. This is a stored format: see
@@ -40,10 +40,16 @@ public record BackupManifest(
    * @param replica the node's address. The next backup asks it first, since its segments are these
    */
   public record SavedShard(
-      int id, long firstHash, long lastHash, long cut, String replica, List<SavedSegment> segments) {
+      int id,
+      long firstHash,
+      long lastHash,
+      long cut,
+      String replica,
+      List<SavedSegment> segments) {
     static SavedShard of(Backups.HeldShard held, String replica, List<SavedSegment> segments) {
       HashRange range = held.range();
-      return new SavedShard(held.id().number(), range.first(), range.last(), held.cut(), replica, segments);
+      return new SavedShard(
+          held.id().number(), range.first(), range.last(), held.cut(), replica, segments);
     }
 
     HashRange range() {
@@ -56,7 +62,8 @@ public record BackupManifest(
           range(),
           cut,
           segments.stream()
-              .map(each -> new Backups.HeldSegment(each.bytes(), each.directoryBytes(), each.mixed()))
+              .map(each ->
+                  new Backups.HeldSegment(each.bytes(), each.directoryBytes(), each.mixed()))
               .toList());
     }
 
@@ -79,7 +86,9 @@ public record BackupManifest(
   /** All that a restore reads, of which earlier backups may have written most. */
   public List<Entry> files() {
     return Stream.of(
-            Stream.of(catalog), data.stream(), shards.stream().flatMap(shard -> shard.files().stream()))
+            Stream.of(catalog),
+            data.stream(),
+            shards.stream().flatMap(shard -> shard.files().stream()))
         .flatMap(Function.identity())
         .toList();
   }

@@ -1,32 +1,30 @@
 package dev.dunlin.backup;
 
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.CopyOption;
-import java.io.InputStream;
-import java.util.UUID;
-import java.util.OptionalLong;
-import java.util.Map;
-import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.CopyOption;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
-/**
- * A folder. Only its owner may read the files, which hold secrets.
- */
+/** A folder. Only its owner may read the files, which hold secrets. */
 record FolderPlace(Path folder) implements Place {
   @Override
   public boolean isEmpty() {
@@ -36,7 +34,10 @@ record FolderPlace(Path folder) implements Place {
   @Override
   public List<String> list(String start) {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.map(file -> file.getFileName().toString()).filter(name -> name.startsWith(start)).toList();
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(start))
+          .toList();
     } catch (NoSuchFileException _) {
       return List.of();
     } catch (IOException failure) {
@@ -53,7 +54,11 @@ record FolderPlace(Path folder) implements Place {
   /** A node that was killed may have left its draft. */
   @Override
   public void put(String name, byte[] contents) {
-    write(name, folder.resolve(name + "." + UUID.randomUUID() + ".draft"), contents, StandardCopyOption.ATOMIC_MOVE);
+    write(
+        name,
+        folder.resolve(name + "." + UUID.randomUUID() + ".draft"),
+        contents,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private void write(String name, Path draft, byte[] contents, CopyOption... move) {

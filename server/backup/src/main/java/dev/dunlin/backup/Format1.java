@@ -1,8 +1,8 @@
 package dev.dunlin.backup;
 
+import dev.dunlin.engine.machine.protocol.BackupBlock;
 import java.util.List;
 import java.util.Optional;
-import dev.dunlin.engine.machine.protocol.BackupBlock;
 
 /** A backup of an earlier release: alone in its place, and with its rows in files of blocks. */
 final class Format1 {

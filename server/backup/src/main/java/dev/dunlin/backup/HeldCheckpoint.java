@@ -1,19 +1,18 @@
 package dev.dunlin.backup;
 
-import dev.dunlin.engine.machine.protocol.HashRange;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
-import dev.dunlin.core.Arc;
+
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Backups;
-import dev.dunlin.engine.machine.protocol.BackupBlock;
+import dev.dunlin.engine.machine.protocol.HashRange;
 import dev.dunlin.serve.direct.BackupCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -120,7 +119,8 @@ final class HeldCheckpoint implements AutoCloseable {
 
   private List<Members.Member> holdersOf(ShardId shard) {
     return members.all().stream()
-        .filter(member -> held.getOrDefault(member, Map.of()).containsKey(shard) && !lapsed.contains(member))
+        .filter(member ->
+            held.getOrDefault(member, Map.of()).containsKey(shard) && !lapsed.contains(member))
         .toList();
   }
 
@@ -131,7 +131,10 @@ final class HeldCheckpoint implements AutoCloseable {
             member
                 .ask(BackupCall.hold(backup, scope))
                 .thenAccept(shards ->
-                    held.put(member, shards.stream().collect(Collectors.toMap(Backups.HeldShard::id, each -> each)))))
+                    held.put(
+                        member,
+                        shards.stream()
+                            .collect(Collectors.toMap(Backups.HeldShard::id, each -> each)))))
         .toList();
   }
 
@@ -140,11 +143,14 @@ final class HeldCheckpoint implements AutoCloseable {
       while (true) {
         Thread.sleep(RENEWAL);
         for (Members.Member member : held.keySet()) {
-          var _ = member.ask(BackupCall.renew(backup)).thenAccept(isHeld -> {
-            if (!isHeld) {
-              lapsed.add(member);
-            }
-          });
+          var _ =
+              member
+                  .ask(BackupCall.renew(backup))
+                  .thenAccept(isHeld -> {
+                    if (!isHeld) {
+                      lapsed.add(member);
+                    }
+                  });
         }
       }
     } catch (InterruptedException _) {

@@ -1,19 +1,20 @@
 package dev.dunlin.backup;
 
-import java.util.List;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.engine.machine.shard.ShardExport;
 import dev.dunlin.segment.ByteSource;
 import dev.dunlin.segment.DamagedSegmentError;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Work on the files of one shard. The command does it, or sends it to a node: see {@link Mover}. */
+/**
+ * Work on the files of one shard. The command does it, or sends it to a node: see {@link Mover}.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface Job {
   /** The calls that a job makes of the cluster. */
@@ -24,7 +25,9 @@ sealed interface Job {
     void load(BackupBlock block) throws InterruptedException;
   }
 
-  /** What a job has saved, and a count of the bytes that it has sent or the rows that it has loaded. */
+  /**
+   * What a job has saved, and a count of the bytes that it has sent or the rows that it has loaded.
+   */
   record Result(List<BackupManifest.Entry> files, long count) {}
 
   Result run(BackupFiles files, Cluster cluster) throws InterruptedException;
@@ -81,7 +84,8 @@ sealed interface Job {
         return Loads.run(new ShardExport(shard.asHeld(), bytes)::forEachBlock, cluster);
       } catch (DamagedSegmentError _) {
         throw new BackupException(
-            "a file of shard %d at %s has changed since it was checked".formatted(shard.id(), files.place));
+            "a file of shard %d at %s has changed since it was checked"
+                .formatted(shard.id(), files.place));
       }
     }
   }

@@ -1,16 +1,16 @@
 package dev.dunlin.backup;
 
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.CancellationException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.plan.HiddenTables;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Keeps a few blocks on their way to the cluster while the next are made. */
 final class Loads {
@@ -22,7 +22,8 @@ final class Loads {
   private Loads() {}
 
   /** Counts the rows of users' tables. */
-  static Job.Result run(Consumer<Consumer<BackupBlock>> blocks, Job.Cluster cluster) throws InterruptedException {
+  static Job.Result run(Consumer<Consumer<BackupBlock>> blocks, Job.Cluster cluster)
+      throws InterruptedException {
     Loads loads = new Loads();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -56,7 +57,8 @@ final class Loads {
     } catch (InterruptedException _) {
       throw new CancellationException();
     }
-    boolean isOfUser = block.kind() == BackupBlock.Kind.ROWS && !HiddenTables.has(new RelationId(block.owner()));
+    boolean isOfUser =
+        block.kind() == BackupBlock.Kind.ROWS && !HiddenTables.has(new RelationId(block.owner()));
     return isOfUser ? block.rowCount() : 0;
   }
 }

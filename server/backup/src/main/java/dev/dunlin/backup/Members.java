@@ -1,6 +1,5 @@
 package dev.dunlin.backup;
 
-import java.util.concurrent.Semaphore;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeChannel;
 import dev.dunlin.client.NodeInfo;
@@ -23,7 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -149,11 +148,15 @@ final class Members implements AutoCloseable {
   }
 
   /**
-   * Gives a task to the candidates until one has done it, first to a {@code preferred} address. It throws an error that is not {@code
-   * worthRetrying}, and the last error once no candidate is left or its patience is over.
+   * Gives a task to the candidates until one has done it, first to a {@code preferred} address. It
+   * throws an error that is not {@code worthRetrying}, and the last error once no candidate is left
+   * or its patience is over.
    */
   <T> T call(
-      Task<T> task, Supplier<List<Member>> candidates, Optional<String> preferred, Predicate<SqlException> worthRetrying)
+      Task<T> task,
+      Supplier<List<Member>> candidates,
+      Optional<String> preferred,
+      Predicate<SqlException> worthRetrying)
       throws InterruptedException {
     long spentNanos = 0;
     while (true) {
@@ -163,7 +166,8 @@ final class Members implements AutoCloseable {
         return task.runOn(member);
       } catch (SqlException error) {
         member.failedAtNanos = System.nanoTime();
-        spentNanos += Math.min(System.nanoTime() - startNanos, TRY_COUNTED_MAX.toNanos()) + PAUSE.toNanos();
+        spentNanos +=
+            Math.min(System.nanoTime() - startNanos, TRY_COUNTED_MAX.toNanos()) + PAUSE.toNanos();
         if (!worthRetrying.test(error) || spentNanos > PATIENCE.toNanos()) {
           throw error;
         }
@@ -207,7 +211,8 @@ final class Members implements AutoCloseable {
     Member chosen =
         Collections.min(
             rotated,
-            Comparator.<Member>comparingLong(member -> Math.max(member.failedAtNanos - nowNanos, -DISTRUST.toNanos()))
+            Comparator.<Member>comparingLong(
+                    member -> Math.max(member.failedAtNanos - nowNanos, -DISTRUST.toNanos()))
                 .thenComparing(member -> !preferred.equals(Optional.of(member.address)))
                 .thenComparingInt(member -> member.taskCount));
     chosen.taskCount++;

@@ -1,6 +1,5 @@
 package dev.dunlin.backup;
 
-
 /** Who writes and reads a place's files. */
 public enum Mover {
   /** All bytes pass through the command, and only its machine needs to reach the place. */

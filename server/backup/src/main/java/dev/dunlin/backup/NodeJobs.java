@@ -1,14 +1,14 @@
 package dev.dunlin.backup;
 
-import java.util.Map;
-import java.util.HexFormat;
-import java.time.Duration;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Backups;
 import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.serve.direct.BackupJobs;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
 
 /** Runs a {@link Job} on a node, with the place's settings that the command has sent. */
 public final class NodeJobs implements BackupJobs {
@@ -45,7 +45,8 @@ public final class NodeJobs implements BackupJobs {
 
   private record Own(Backups backups, long backup) implements Job.Cluster {
     @Override
-    public byte[] read(ShardId shard, int segment, long offset, int length) throws InterruptedException {
+    public byte[] read(ShardId shard, int segment, long offset, int length)
+        throws InterruptedException {
       return Members.await(backups.read(backup, shard, segment, offset, length)).array();
     }
 

@@ -1,15 +1,15 @@
 package dev.dunlin.backup;
 
-import java.util.OptionalLong;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
- * Where the files of backups are. Any thread may call. A failure is a {@link BackupException},
- * and {@code toString} names the place for messages.
+ * Where the files of backups are. Any thread may call. A failure is a {@link BackupException}, and
+ * {@code toString} names the place for messages.
  */
 public interface Place extends AutoCloseable {
   /** A folder or {@code s3://bucket/prefix}. The settings for S3 are AWS's usual variables. */

@@ -1,13 +1,13 @@
 package dev.dunlin.backup;
 
-import java.util.List;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -34,7 +34,8 @@ public final class Pruning {
   }
 
   /** Keeps the newest {@code keep} finished backups, which is at least 1. */
-  public static Outcome run(Place place, int keep, Consumer<String> report) throws InterruptedException {
+  public static Outcome run(Place place, int keep, Consumer<String> report)
+      throws InterruptedException {
     if (keep < 1) {
       throw new BackupException("a prune must keep at least one backup");
     }
@@ -78,11 +79,17 @@ public final class Pruning {
     }
     Queue<String> unneeded =
         place.list(Repository.DATA).stream()
-            .filter(name -> Repository.numberOf(name).filter(number -> number <= newest).isPresent())
+            .filter(
+                name -> Repository.numberOf(name).filter(number -> number <= newest).isPresent())
             .filter(name -> !needed.contains(name))
             .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     int fileCount = unneeded.size();
-    Workers.forEach(unneeded, DELETERS, place::delete, () -> "%,d files left to delete".formatted(unneeded.size()), report);
+    Workers.forEach(
+        unneeded,
+        DELETERS,
+        place::delete,
+        () -> "%,d files left to delete".formatted(unneeded.size()),
+        report);
     return new Outcome(kept.size(), dropped.size(), fileCount);
   }
 

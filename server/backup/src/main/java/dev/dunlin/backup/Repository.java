@@ -1,18 +1,19 @@
 package dev.dunlin.backup;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
-import java.util.TreeSet;
-import java.util.NavigableSet;
+
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.regex.Pattern;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The backups of one cluster in one place. They are numbered, and share their unchanged files.
@@ -30,8 +31,10 @@ public final class Repository {
   /** Stands in the place of the manifest of a backup that a prune has given up. */
   static final byte[] GIVEN_UP = "dunlin backup given up\n".getBytes(UTF_8);
 
-  private static final Pattern NUMBERED = Pattern.compile("[a-z]+-(\\d{6,9})(-\\p{XDigit}{64}(\\.[-\\p{XDigit}]+\\.draft)?)?");
-  private static final Pattern CLAIM = Pattern.compile("dunlin backup (\\p{XDigit}+) after (\\d{1,9})\n");
+  private static final Pattern NUMBERED =
+      Pattern.compile("[a-z]+-(\\d{6,9})(-\\p{XDigit}{64}(\\.[-\\p{XDigit}]+\\.draft)?)?");
+  private static final Pattern CLAIM =
+      Pattern.compile("dunlin backup (\\p{XDigit}+) after (\\d{1,9})\n");
 
   /** A finished backup. One of format 1 has the number 0. */
   public record Finished(int number, BackupManifest manifest) {}
@@ -80,13 +83,20 @@ public final class Repository {
   /** The finished backups, oldest first. It reads each manifest only when its turn comes. */
   public Stream<Finished> finished() {
     NavigableSet<Integer> ended = numbers(MANIFEST);
-    return ended.isEmpty() ? Stream.of(find(Optional.empty())) : ended.stream().flatMap(number -> read(number).stream());
+    return ended.isEmpty()
+        ? Stream.of(find(Optional.empty()))
+        : ended.stream().flatMap(number -> read(number).stream());
   }
 
   /** Reads all of a backup's files, and throws if one is missing or damaged. */
   public void check(Optional<String> backup, Consumer<String> report) throws InterruptedException {
     Queue<BackupManifest.Entry> left = new ConcurrentLinkedQueue<>(find(backup).manifest().files());
-    Workers.forEach(left, Workers.countInHeap(), files::check, () -> "%,d files left to check".formatted(left.size()), report);
+    Workers.forEach(
+        left,
+        Workers.countInHeap(),
+        files::check,
+        () -> "%,d files left to check".formatted(left.size()),
+        report);
   }
 
   /** Finds a backup by its number or id, or else the newest. */
@@ -98,7 +108,8 @@ public final class Repository {
       found =
           Format1.manifestIn(files)
               .map(manifest -> Stream.of(new Finished(0, manifest)))
-              .orElseGet(() -> numbers(MANIFEST).reversed().stream().flatMap(number -> read(number).stream()))
+              .orElseGet(() ->
+                  numbers(MANIFEST).reversed().stream().flatMap(number -> read(number).stream()))
               .filter(each -> wanted.stream().allMatch(each.manifest().id()::equals))
               .findFirst();
     }
@@ -128,7 +139,8 @@ public final class Repository {
     if (list().next() == 1 && !place.isEmpty()) {
       throw new BackupException(
           Format1.manifestIn(files).isPresent()
-              ? "%s holds a backup of an earlier release, which takes no further ones. Use a new place".formatted(place)
+              ? "%s holds a backup of an earlier release, which takes no further ones. Use a new place"
+                  .formatted(place)
               : "%s is not empty. The first backup needs a new or empty place".formatted(place));
     }
   }
@@ -167,7 +179,8 @@ public final class Repository {
       place.create(name, BackupFiles.encode(manifest));
     } catch (BackupException failure) {
       if (place.read(name).filter(bytes -> Arrays.equals(bytes, GIVEN_UP)).isPresent()) {
-        throw new BackupException("a prune has given this backup up, since a later one finished first");
+        throw new BackupException(
+            "a prune has given this backup up, since a later one finished first");
       }
       throw failure;
     }
@@ -180,7 +193,9 @@ public final class Repository {
         .filter(Matcher::matches);
   }
 
-  /** A prune would count another cluster's backups among those to keep, and delete the real ones. */
+  /**
+   * A prune would count another cluster's backups among those to keep, and delete the real ones.
+   */
   private Optional<BackupManifest> baseOf(Listing listing, String cluster) {
     Optional<BackupManifest> base = read(listing.newestFinished()).map(Finished::manifest);
     if (base.filter(manifest -> !manifest.cluster().equals(cluster)).isPresent()) {

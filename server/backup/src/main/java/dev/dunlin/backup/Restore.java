@@ -1,10 +1,7 @@
 package dev.dunlin.backup;
 
-import java.util.function.Function;
-import java.util.ArrayList;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.engine.machine.protocol.BackupBlock;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.SavedCatalog;
@@ -12,14 +9,15 @@ import dev.dunlin.serve.direct.BackupCall;
 import dev.dunlin.sql.syntax.Names;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Fills a new cluster from a backup. If it is cut off, it can be run again from the start. */
 public final class Restore {
@@ -57,27 +55,36 @@ public final class Restore {
   }
 
   /** As with the next method, with the default options. */
-  public static Outcome run(List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
+  public static Outcome run(
+      List<String> contacts, Optional<Login> login, Place place, Consumer<String> report)
       throws InterruptedException {
     return run(contacts, login, place, Options.DEFAULT, report);
   }
 
   /** Returns once the tables are whole and the views are built. See {@link Backup#run}. */
   public static Outcome run(
-      List<String> contacts, Optional<Login> login, Place place, Options options, Consumer<String> report)
+      List<String> contacts,
+      Optional<Login> login,
+      Place place,
+      Options options,
+      Consumer<String> report)
       throws InterruptedException {
     Repository repository = new Repository(place);
     Repository.Finished found = repository.find(options.backup());
     BackupManifest manifest = found.manifest();
     if (found.number() == 0 && options.mover() == Mover.NODES) {
-      throw new BackupException("%s holds a backup of an earlier release: restore it without --by-nodes".formatted(place));
+      throw new BackupException(
+          "%s holds a backup of an earlier release: restore it without --by-nodes"
+              .formatted(place));
     }
-    SavedCatalog catalog = repository.files.readCatalog(manifest).withExpiryPaused(!options.expires());
+    SavedCatalog catalog =
+        repository.files.readCatalog(manifest).withExpiryPaused(!options.expires());
     try (Members members = new Members(contacts, login, report)) {
       report.accept(
           "restoring backup %s of %s, with version %d"
               .formatted(manifest.id(), manifest.startedAt(), manifest.version()));
-      Jobs jobs = new Jobs(options.mover(), members, repository.files, found.number(), manifest.id());
+      Jobs jobs =
+          new Jobs(options.mover(), members, repository.files, found.number(), manifest.id());
       Restore restore = new Restore(jobs, manifest, report);
       restore.fill(catalog);
       return new Outcome(manifest, restore.rows.get());
@@ -89,7 +96,8 @@ public final class Restore {
     runAll("checked", file -> new Job.Check(List.of(file)), shard -> new Job.Check(shard.files()));
     boolean loads = members.call(BackupCall.beginRestore(backup, catalog, manifest.version()));
     if (loads) {
-      report.accept("all files are intact. Loading %,.1f MB".formatted((double) manifest.bytes() / 1e6));
+      report.accept(
+          "all files are intact. Loading %,.1f MB".formatted((double) manifest.bytes() / 1e6));
       runAll("loaded", Job.LoadBlocks::new, Job.LoadShard::new);
     } else {
       report.accept(
@@ -122,7 +130,9 @@ public final class Restore {
   }
 
   private void runAll(
-      String done, Function<BackupManifest.Entry, Job> ofFile, Function<BackupManifest.SavedShard, Job> ofShard)
+      String done,
+      Function<BackupManifest.Entry, Job> ofFile,
+      Function<BackupManifest.SavedShard, Job> ofShard)
       throws InterruptedException {
     List<Part> parts = new ArrayList<>();
     manifest.data().forEach(file -> parts.add(new Part(ofFile.apply(file), file.bytes())));

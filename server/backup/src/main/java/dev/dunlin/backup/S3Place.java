@@ -1,8 +1,5 @@
 package dev.dunlin.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.OptionalLong;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -11,6 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -46,7 +46,13 @@ final class S3Place implements Place {
   private static final BackoffStrategy PAUSES =
       BackoffStrategy.exponentialDelayWithoutJitter(Duration.ofMillis(100), Duration.ofSeconds(4));
 
-  private static final List<String> VARIABLES = List.of("AWS_REGION", "AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN");
+  private static final List<String> VARIABLES =
+      List.of(
+          "AWS_REGION",
+          "AWS_ENDPOINT_URL",
+          "AWS_ACCESS_KEY_ID",
+          "AWS_SECRET_ACCESS_KEY",
+          "AWS_SESSION_TOKEN");
 
   private final String bucket;
 
@@ -65,8 +71,8 @@ final class S3Place implements Place {
       throw new BackupException("'%s' names no bucket".formatted(text));
     }
     for (String variable : VARIABLES) {
- find(environment, variable).ifPresent(value -> settings.put(variable, value));
- }
+      find(environment, variable).ifPresent(value -> settings.put(variable, value));
+    }
     String region = require(environment, "AWS_REGION");
     client =
         S3Client.builder()
@@ -124,7 +130,8 @@ final class S3Place implements Place {
   @Override
   public void put(String name, byte[] contents) {
     try {
-      client.putObject(request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(contents));
+      client.putObject(
+          request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(contents));
     } catch (SdkException failure) {
       throw failed("write", name, failure);
     }
@@ -143,7 +150,8 @@ final class S3Place implements Place {
   @Override
   public OptionalLong length(String name) {
     try {
-      return OptionalLong.of(client.headObject(request -> request.bucket(bucket).key(prefix + name)).contentLength());
+      return OptionalLong.of(
+          client.headObject(request -> request.bucket(bucket).key(prefix + name)).contentLength());
     } catch (NoSuchKeyException _) {
       return OptionalLong.empty();
     } catch (SdkException failure) {
@@ -182,7 +190,9 @@ final class S3Place implements Place {
   private Optional<byte[]> get(String name, @Nullable String range) {
     try {
       return Optional.of(
-          client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name).range(range)).asByteArrayUnsafe());
+          client
+              .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name).range(range))
+              .asByteArrayUnsafe());
     } catch (NoSuchKeyException _) {
       return Optional.empty();
     } catch (SdkException failure) {

@@ -1,7 +1,7 @@
 package dev.dunlin.backup;
 
-import java.util.LinkedHashMap;
 import dev.dunlin.segment.ByteSource;
+import java.util.LinkedHashMap;
 
 /**
  * Reads one shard's saved segments where they lie, so a restore needs no disk for them. Each run is
@@ -48,7 +48,11 @@ final class SavedBytes {
     byte[] bytes = stretches.get(stretch);
     if (bytes == null) {
       int length = (int) Math.min(STRETCH_BYTES, file.bytes() - offset);
-      bytes = files.place.read(file.name(), offset, length).orElseThrow(() -> files.missing(file.name()));
+      bytes =
+          files
+              .place
+              .read(file.name(), offset, length)
+              .orElseThrow(() -> files.missing(file.name()));
       if (bytes.length != length) {
         throw files.damaged(file.name(), "has been cut short");
       }

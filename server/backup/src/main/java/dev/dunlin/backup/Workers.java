@@ -1,14 +1,14 @@
 package dev.dunlin.backup;
 
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Does tasks on several threads, and reports their progress. The first failure ends them all. */
 final class Workers {
@@ -43,7 +43,9 @@ final class Workers {
         }
         String said = "";
         while (!Members.await(
-            ended.copy().completeOnTimeout(false, REPORT_PERIOD.toMillis(), TimeUnit.MILLISECONDS))) {
+            ended
+                .copy()
+                .completeOnTimeout(false, REPORT_PERIOD.toMillis(), TimeUnit.MILLISECONDS))) {
           String line = progress.get();
           if (!line.equals(said)) {
             said = line;

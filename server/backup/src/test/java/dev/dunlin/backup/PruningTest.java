@@ -91,39 +91,54 @@ class PruningTest {
       assertThat(list(Repository.DATA))
           .as("seed " + seed)
           .hasSameElementsAs(
-              repository.find(Optional.empty()).manifest().files().stream().map(BackupManifest.Entry::name).toList());
+              repository.find(Optional.empty()).manifest().files().stream()
+                  .map(BackupManifest.Entry::name)
+                  .toList());
     }
 
     private Running claim() {
-      return new Running(repository.claim(Long.toHexString(random.nextLong()), "c"), new ArrayList<>());
+      return new Running(
+          repository.claim(Long.toHexString(random.nextLong()), "c"), new ArrayList<>());
     }
 
     /** There are few contents, so they leave a series of backups and come back. */
     private Running save(Running backup) {
       Map<String, BackupManifest.Entry> earlier = new HashMap<>();
-      backup.claim().base().ifPresent(base -> base.files().forEach(file -> earlier.put(file.sha256(), file)));
+      backup
+          .claim()
+          .base()
+          .ifPresent(base -> base.files().forEach(file -> earlier.put(file.sha256(), file)));
       byte[] contents = {(byte) random.nextInt(4)};
-      backup.saved().add(repository.files.save(backup.claim().number(), contents, earlier, new AtomicLong()));
+      backup
+          .saved()
+          .add(repository.files.save(backup.claim().number(), contents, earlier, new AtomicLong()));
       return backup;
     }
 
     private void end(Running backup) {
-      List<BackupManifest.Entry> saved = backup.saved().isEmpty() ? save(backup).saved() : backup.saved();
+      List<BackupManifest.Entry> saved =
+          backup.saved().isEmpty() ? save(backup).saved() : backup.saved();
       int number = backup.claim().number();
-      repository.finish(number, new BackupManifest("id", "c", number, "", saved.getFirst(), saved, List.of()));
+      repository.finish(
+          number, new BackupManifest("id", "c", number, "", saved.getFirst(), saved, List.of()));
       newestFinished = Math.max(newestFinished, number);
     }
 
     private void checkWhole() {
       int before = depth;
       depth = DEPTH_MAX + 1;
-      List<Repository.Finished> all = newestFinished == 0 ? List.of() : repository.finished().toList();
+      List<Repository.Finished> all =
+          newestFinished == 0 ? List.of() : repository.finished().toList();
       for (Repository.Finished backup : all) {
         for (BackupManifest.Entry file : backup.manifest().files()) {
-          assertThat(files.containsKey(file.name())).as("seed %d: %d has %s", seed, backup.number(), file).isTrue();
+          assertThat(files.containsKey(file.name()))
+              .as("seed %d: %d has %s", seed, backup.number(), file)
+              .isTrue();
         }
       }
-      assertThat(all.isEmpty() ? 0 : all.getLast().number()).as("seed " + seed).isEqualTo(newestFinished);
+      assertThat(all.isEmpty() ? 0 : all.getLast().number())
+          .as("seed " + seed)
+          .isEqualTo(newestFinished);
       depth = before;
     }
 

@@ -1,8 +1,7 @@
 package dev.dunlin.cli;
 
-import dev.dunlin.backup.Mover;
 import dev.dunlin.backup.BackupException;
-import dev.dunlin.backup.BackupManifest;
+import dev.dunlin.backup.Mover;
 import dev.dunlin.backup.Place;
 import dev.dunlin.client.Login;
 import dev.dunlin.core.SqlException;
@@ -11,7 +10,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** What {@code backup} and {@code restore} share, as a mixin. */
@@ -24,7 +22,8 @@ final class BackupOptions {
 
   /** Gives the line that says what it has done. */
   interface Job {
-    String run(List<String> contacts, Optional<Login> login, Place place) throws InterruptedException;
+    String run(List<String> contacts, Optional<Login> login, Place place)
+        throws InterruptedException;
   }
 
   interface PlaceJob {
@@ -41,7 +40,8 @@ final class BackupOptions {
 
   @Option(
       names = "--by-nodes",
-      description = "The nodes write or read the files themselves, all at once. They get the keys to S3, or must all share the folder.")
+      description =
+          "The nodes write or read the files themselves, all at once. They get the keys to S3, or must all share the folder.")
   private boolean isByNodes;
 
   Mover mover() {
@@ -51,10 +51,14 @@ final class BackupOptions {
   void run(Job job, String placeName, PrintWriter out) throws InterruptedException {
     List<String> addresses = contacts.stream().map(Address::toString).toList();
     long startNanos = System.nanoTime();
-    in(placeName, place -> {
-      String done = job.run(addresses, Login.find(addresses), place);
-      out.printf("%s, in %.1f s%n", done, Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
-    });
+    in(
+        placeName,
+        place -> {
+          String done = job.run(addresses, Login.find(addresses), place);
+          out.printf(
+              "%s, in %.1f s%n",
+              done, Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 1e3);
+        });
   }
 
   static String megabytes(long bytes) {

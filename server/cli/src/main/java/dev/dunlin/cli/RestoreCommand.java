@@ -1,11 +1,11 @@
 package dev.dunlin.cli;
 
-import dev.dunlin.backup.BackupManifest;
-import java.util.Optional;
-import java.io.PrintWriter;
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.backup.BackupManifest;
 import dev.dunlin.backup.Restore;
+import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,7 +48,11 @@ final class RestoreCommand implements Callable<Integer> {
           Restore.Outcome restored = Restore.run(contacts, login, from, chosen, out::println);
           BackupManifest manifest = restored.manifest();
           return "backup %s is restored: version %d, %,d rows, %s"
-              .formatted(manifest.id(), manifest.version(), restored.rows(), BackupOptions.megabytes(manifest.bytes()));
+              .formatted(
+                  manifest.id(),
+                  manifest.version(),
+                  restored.rows(),
+                  BackupOptions.megabytes(manifest.bytes()));
         },
         place,
         out);

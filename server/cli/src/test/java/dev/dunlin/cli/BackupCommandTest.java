@@ -1,6 +1,5 @@
 package dev.dunlin.cli;
 
-import dev.dunlin.backup.Repository;
 import static dev.dunlin.cli.EveryKind.assertFails;
 import static dev.dunlin.cli.EveryKind.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.backup.Backup;
 import dev.dunlin.backup.BackupManifest;
 import dev.dunlin.backup.Place;
+import dev.dunlin.backup.Repository;
 import dev.dunlin.backup.Restore;
 import dev.dunlin.client.Login;
 import dev.dunlin.client.NodeChannel;
@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Backups of one quiet cluster, which has {@link EveryKind} of thing, and their restores. */
 @Timeout(300)
@@ -378,7 +377,8 @@ class BackupCommandTest {
       String place = "s3://" + S3Server.BUCKET + "/nightly/1";
       server.put("nightly/10/other", new byte[1]);
       BackupManifest manifest = backUpTo(place, settings, _ -> {});
-      assertThatThrownBy(() -> backUpTo("s3://" + S3Server.BUCKET + "/nightly/10", settings, _ -> {}))
+      assertThatThrownBy(
+              () -> backUpTo("s3://" + S3Server.BUCKET + "/nightly/10", settings, _ -> {}))
           .hasMessageContaining("is not empty");
       try (Place taken = Place.of(place, settings)) {
         assertThatThrownBy(() -> taken.create("started-000001", new byte[1]))
@@ -396,7 +396,7 @@ class BackupCommandTest {
 
       LocalCluster cluster = start("new", 3);
       String name = manifest.files().getLast().name();
- String key = "nightly/1/" + name;
+      String key = "nightly/1/" + name;
       byte[] intact =
           server.client.getObjectAsBytes(get -> get.bucket(S3Server.BUCKET).key(key)).asByteArray();
       server.put(key, new byte[intact.length]);
@@ -456,7 +456,6 @@ class BackupCommandTest {
     }
     return copy;
   }
-
 
   private static List<Path> files(Path backup) throws IOException {
     try (Stream<Path> files = Files.list(backup)) {

@@ -52,7 +52,8 @@ final class FlakyRelay implements AutoCloseable {
 
   private void pass(Socket from, Socket to, long bytesMax) {
     byte[] buffer = new byte[8192];
-    try (from; to) {
+    try (from;
+        to) {
       for (long passed = 0; passed < bytesMax; ) {
         int count = from.getInputStream().read(buffer);
         if (count < 0) {

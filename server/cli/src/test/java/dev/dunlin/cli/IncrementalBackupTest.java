@@ -1,7 +1,7 @@
 package dev.dunlin.cli;
 
-import static dev.dunlin.cli.Run.dunlin;
 import static dev.dunlin.cli.EveryKind.sql;
+import static dev.dunlin.cli.Run.dunlin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,16 +72,20 @@ class IncrementalBackupTest {
     dunlin("backup", "--connect", contact(original).getFirst(), "--to", backups).assertSuccess();
     dunlin("backups", "--in", backups, "--check").assertSuccess();
     sql(original, "DELETE FROM t WHERE id BETWEEN 200 AND 300");
-    dunlin("backup", "--connect", contact(original).getFirst(), "--to", backups, "--by-nodes").assertSuccess();
+    dunlin("backup", "--connect", contact(original).getFirst(), "--to", backups, "--by-nodes")
+        .assertSuccess();
     kill(original);
 
     dunlin("prune", "--in", backups, "--keep=0").assertFailure("at least one");
-    assertThat(dunlin("prune", "--in", backups, "--keep=2").assertSuccess()).contains("kept 2 backups, and deleted 2");
-    assertThat(dunlin("backups", "--in", backups).assertSuccess().lines().map(line -> line.charAt(0)))
+    assertThat(dunlin("prune", "--in", backups, "--keep=2").assertSuccess())
+        .contains("kept 2 backups, and deleted 2");
+    assertThat(
+            dunlin("backups", "--in", backups).assertSuccess().lines().map(line -> line.charAt(0)))
         .containsExactly('3', '4');
     LocalCluster restored = start("restored", 4);
     String connect = "--connect=" + contact(restored).getFirst();
-    dunlin("restore", connect, "--from", backups, "--backup=2").assertFailure("no finished backup '2'");
+    dunlin("restore", connect, "--from", backups, "--backup=2")
+        .assertFailure("no finished backup '2'");
     dunlin("restore", connect, "--from", backups, "--backup=3", "--by-nodes").assertSuccess();
     assertThat(sql(restored, SUMS)).isEqualTo(third).isNotEqualTo(second);
   }
@@ -91,7 +95,9 @@ class IncrementalBackupTest {
     LocalCluster original = startFilled(4);
     try (S3Server server = new S3Server(folder.resolve("s3"));
         FlakyRelay relay = new FlakyRelay(server.port);
-        Place place = Place.of("s3://" + S3Server.BUCKET + "/hourly", S3Server.environmentOf(relay.endpoint()))) {
+        Place place =
+            Place.of(
+                "s3://" + S3Server.BUCKET + "/hourly", S3Server.environmentOf(relay.endpoint()))) {
       backUp(original, place, _ -> {});
       put(original, ROWS / 2, 2 * ROWS);
       List<String> sums = sql(original, SUMS);
@@ -147,7 +153,6 @@ class IncrementalBackupTest {
     }
   }
 
-
   private static Backup.Outcome backUp(LocalCluster cluster, Place place, Consumer<String> report)
       throws InterruptedException {
     return Backup.run(contact(cluster), Optional.empty(), place, Mover.NODES, report);
@@ -164,8 +169,14 @@ class IncrementalBackupTest {
   /** Checkpoints are rare, so there are too few segments for a merge. */
   private LocalCluster start(String name, int nodes) throws IOException {
     Path directory = folder.resolve(name);
-    Run.start(directory, "--nodes=" + nodes, "--port=0", "--cores-per-node=1", "--memory-per-node=512m",
-            "--shards-per-node=2", "--checkpoint-millis=10000")
+    Run.start(
+            directory,
+            "--nodes=" + nodes,
+            "--port=0",
+            "--cores-per-node=1",
+            "--memory-per-node=512m",
+            "--shards-per-node=2",
+            "--checkpoint-millis=10000")
         .assertSuccess();
     started.add(LocalCluster.open(directory));
     return started.getLast();

@@ -37,7 +37,11 @@ record NextRelease(Path classes) {
           // The level.
           new Edit("sql/plan", "plan/Level", "public enum Level {", "& VNEXT(NEXT),"),
           new Edit("sql/plan", "plan/Level", "NEWEST = " + Level.NEWEST, "NEWEST = VNEXT"),
-          new Edit("sql/plan", "plan/Level", "SERVED = " + Level.OLDEST_SERVED, "SERVED = " + Level.NEWEST),
+          new Edit(
+              "sql/plan",
+              "plan/Level",
+              "SERVED = " + Level.OLDEST_SERVED,
+              "SERVED = " + Level.NEWEST),
           new Edit("engine", "engine/machine/protocol/Command", "case " + Level.NEWEST, "&, VNEXT"),
           // A message: from the new floor on, every letter has one more field.
           new Edit(
@@ -73,15 +77,22 @@ record NextRelease(Path classes) {
               declarations.call(function.equals("reverse") ? binding.catalog().level().number() >= NEXT
                   ? "reverse_next" : function : function,
               """),
-          // A store: from the new floor on, a delta's header has a version that today's code refuses.
-          new Edit("storage/checkpoint", "checkpoint/Host", "Histories histories =", "int floor; &"),
+          // A store: from the new floor on, a delta's header has a version that today's code
+          // refuses.
+          new Edit(
+              "storage/checkpoint", "checkpoint/Host", "Histories histories =", "int floor; &"),
           new Edit(
               "storage/checkpoint",
               "checkpoint/Checkpoints",
               "host.belongTo(roster.cluster());",
               "& host.floor = roster.levels().floor();"),
-          new Edit("storage/checkpoint", "checkpoint/ShardFiles", ").encode()", ").encode(host.floor)"),
-          new Edit("storage/checkpoint", "checkpoint/Header", "byte[] encode()", "byte[] encode(int floor)"),
+          new Edit(
+              "storage/checkpoint", "checkpoint/ShardFiles", ").encode()", ").encode(host.floor)"),
+          new Edit(
+              "storage/checkpoint",
+              "checkpoint/Header",
+              "byte[] encode()",
+              "byte[] encode(int floor)"),
           new Edit(
               "storage/checkpoint",
               "checkpoint/Header",
@@ -113,14 +124,16 @@ record NextRelease(Path classes) {
 
     Path classes = Files.createDirectories(folder.resolve("classes")).toAbsolutePath();
     List<String> arguments =
-        new ArrayList<>(List.of("-proc:none", "-cp", NodeJvm.classPath(), "-d", classes.toString()));
+        new ArrayList<>(
+            List.of("-proc:none", "-cp", NodeJvm.classPath(), "-d", classes.toString()));
     for (Map.Entry<Path, String> file : edited.entrySet()) {
       Path copy = folder.resolve(file.getKey().getFileName());
       arguments.add(Files.writeString(copy, file.getValue()).toString());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
     int status =
-        ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments.toArray(String[]::new));
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, arguments.toArray(String[]::new));
     assertThat(status).as(errors.toString(StandardCharsets.UTF_8)).isZero();
     return new NextRelease(classes);
   }

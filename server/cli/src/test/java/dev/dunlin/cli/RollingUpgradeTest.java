@@ -20,7 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Today's build and the {@link NextRelease} in one cluster, while a client writes and subscribes. */
+/**
+ * Today's build and the {@link NextRelease} in one cluster, while a client writes and subscribes.
+ */
 @Timeout(400)
 class RollingUpgradeTest {
   private static final int NODES = 4;
@@ -91,7 +93,8 @@ class RollingUpgradeTest {
     assertThat(raise().assertSuccess()).contains("at level " + NextRelease.LEVEL);
     startOld()
         .assertFailure(
-            "the cluster is at level %d, and this release of Dunlin runs at".formatted(NextRelease.LEVEL));
+            "the cluster is at level %d, and this release of Dunlin runs at"
+                .formatted(NextRelease.LEVEL));
     startNext();
     traffic.check(address(node));
   }

@@ -1,19 +1,14 @@
 package dev.dunlin.node;
 
-import java.util.Optional;
-import dev.dunlin.backup.Mover;
-import dev.dunlin.backup.Place;
-import dev.dunlin.backup.Restore;
-import dev.dunlin.backup.Backup;
 import static dev.dunlin.node.ReleasedFolders.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.core.Arc;
-import dev.dunlin.core.ShardId;
+import dev.dunlin.backup.Backup;
+import dev.dunlin.backup.Mover;
+import dev.dunlin.backup.Place;
+import dev.dunlin.backup.Restore;
 import dev.dunlin.core.WireReader;
-import dev.dunlin.engine.api.Backups;
-import dev.dunlin.plan.SavedCatalog;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,13 +16,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,7 +82,8 @@ final class ReleasedFormatTest {
   }
 
   private void restore(TestCluster from, TestCluster to) throws IOException, InterruptedException {
-    try (Place place = Place.of(Files.createTempDirectory(directory, "backup").toString(), Map.of())) {
+    try (Place place =
+        Place.of(Files.createTempDirectory(directory, "backup").toString(), Map.of())) {
       var _ = Backup.run(from.addresses(), Optional.empty(), place, _ -> {});
       Restore.Options expiring = new Restore.Options(Optional.empty(), true, Mover.COMMAND);
       var _ = Restore.run(to.addresses(), Optional.empty(), place, expiring, _ -> {});

@@ -3,7 +3,6 @@ package dev.dunlin.sim;
 import static dev.dunlin.sim.SourceOrderTest.stamped;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Hashing;
@@ -227,14 +226,17 @@ class BackupCasesTest {
     Backups backups = database.backups();
     original.write(database, 1, "INSERT INTO t VALUES (1, 1)");
     Backups.Scope scope = original.await(backups.checkpoint()).scope();
-    Backups.HeldShard shard = original.await(backups.hold(BACKUP, scope)).stream().filter(each -> !each.segments().isEmpty()).findFirst().orElseThrow();
+    Backups.HeldShard shard =
+        original.await(backups.hold(BACKUP, scope)).stream()
+            .filter(each -> !each.segments().isEmpty())
+            .findFirst()
+            .orElseThrow();
     long mostMicros = Backups.HOLD_MILLIS * 900;
 
     original.scheduler.runFor(mostMicros);
     assertThat(original.await(backups.renew(BACKUP))).isTrue();
     original.scheduler.runFor(mostMicros);
-    assertThat(original.outcome(backups.read(BACKUP, shard.id(), 0, 0, 1)))
-        .isEqualTo(Console.DONE);
+    assertThat(original.outcome(backups.read(BACKUP, shard.id(), 0, 0, 1))).isEqualTo(Console.DONE);
     original.scheduler.runFor(mostMicros);
     assertThat(original.outcome(backups.read(BACKUP, shard.id(), 0, 0, 1)))
         .isEqualTo(SqlState.VERSION_TOO_OLD);

@@ -1,15 +1,14 @@
 package dev.dunlin.sim;
 
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.collectingAndThen;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.groupingBy;
 import static dev.dunlin.sim.check.Invariant.BACKUPS_ARE_ONE_VERSION;
 import static dev.dunlin.sim.check.Invariant.CLUSTER_GETS_LIVE_AGAIN;
 import static dev.dunlin.sim.check.Invariant.RESTORES_ARE_WHOLE;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
@@ -140,7 +139,11 @@ class BackupRestoreTest {
           holders(held, shard).entrySet().stream()
               .filter(holder -> stage.cluster.processes().contains(holder.getKey()))
               .map(holder ->
-                  HeldRows.of(backupsOf(holder.getKey()), BACKUP, holder.getValue(), read -> answer(stage.cluster, read).orElseThrow()))
+                  HeldRows.of(
+                      backupsOf(holder.getKey()),
+                      BACKUP,
+                      holder.getValue(),
+                      read -> answer(stage.cluster, read).orElseThrow()))
               .toList();
       BACKUPS_ARE_ONE_VERSION.require(
           copies.stream().map(BackupRestoreTest::rowsByKindAndOwner).distinct().count() == 1,
@@ -269,7 +272,9 @@ class BackupRestoreTest {
 
   private static Map<String, List<List<Object>>> rowsByKindAndOwner(List<BackupBlock> blocks) {
     return blocks.stream()
-        .collect(groupingBy(block -> block.kind() + " " + block.owner(),
-            mapping(BackupBlock::rows, collectingAndThen(toList(), BackupRestoreTest::rows))));
+        .collect(
+            groupingBy(
+                block -> block.kind() + " " + block.owner(),
+                mapping(BackupBlock::rows, collectingAndThen(toList(), BackupRestoreTest::rows))));
   }
 }

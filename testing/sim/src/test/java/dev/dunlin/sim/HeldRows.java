@@ -19,13 +19,19 @@ final class HeldRows {
   private HeldRows() {}
 
   static List<BackupBlock> of(
-      Backups replica, long backup, Backups.HeldShard shard, Function<CompletableFuture<Bytes>, Bytes> await) {
+      Backups replica,
+      long backup,
+      Backups.HeldShard shard,
+      Function<CompletableFuture<Bytes>, Bytes> await) {
     List<ByteSource> copies = new ArrayList<>();
     for (Backups.HeldSegment segment : shard.segments()) {
       ByteArrayOutputStream copy = new ByteArrayOutputStream();
       while (copy.size() < segment.length()) {
         int length = (int) Math.min(READ_BYTES, segment.length() - copy.size());
-        copy.writeBytes(await.apply(replica.read(backup, shard.id(), copies.size(), copy.size(), length)).array());
+        copy.writeBytes(
+            await
+                .apply(replica.read(backup, shard.id(), copies.size(), copy.size(), length))
+                .array());
       }
       copies.add(ByteSource.of(copy.toByteArray()));
     }

@@ -1,11 +1,5 @@
 package dev.dunlin.engine.machine.shard;
 
-import java.util.function.LongPredicate;
-import java.util.function.Consumer;
-import dev.dunlin.segment.Segment;
-import dev.dunlin.segment.Excerpt;
-import dev.dunlin.segment.Directory;
-import dev.dunlin.segment.ByteSource;
 import static dev.dunlin.engine.machine.shard.OutcomeStore.longs;
 
 import dev.dunlin.core.Arc;
@@ -14,8 +8,6 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.RowBytes;
-import dev.dunlin.core.SqlException;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.WriteId;
@@ -27,9 +19,12 @@ import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.HashRange;
 import dev.dunlin.engine.machine.protocol.Outcome;
 import dev.dunlin.engine.machine.shard.OutcomeStore.Piece;
-import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.segment.ByteSource;
+import dev.dunlin.segment.Directory;
+import dev.dunlin.segment.Excerpt;
 import dev.dunlin.segment.LsmTree;
+import dev.dunlin.segment.Segment;
 import dev.dunlin.segment.SegmentManifest;
 import dev.dunlin.segment.SegmentSettings;
 import dev.dunlin.segment.Snapshot;
@@ -40,7 +35,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Says which of a shard's stores a backup has, and turns their saved segments into the blocks of a
@@ -85,7 +82,7 @@ public final class ShardExport {
   /** What a backup has of some segments. */
   public static List<Excerpt> excerpts(SegmentManifest files, Backups.Scope scope) {
     Set<Integer> tables = Set.copyOf(scope.tables());
-    Set<Integer> sources = Set.copyOf(scope.sources());
+    Set<Integer> dropped = Set.copyOf(scope.droppedSources());
     LongPredicate isSaved =
         store -> {
           int owner = (int) Store.idOf(store);
@@ -93,7 +90,7 @@ public final class ShardExport {
               .map(kind ->
                   switch (kind) {
                     case ROWS, TOMBSTONES, KEY_ORDER -> tables.contains(owner);
-                    case SOURCE_POSITIONS -> sources.contains(owner);
+                    case SOURCE_POSITIONS -> !dropped.contains(owner);
                     case WRITES, FORGOTTEN_WRITES -> true;
                   })
               .orElse(Store.ANSWERS.has(store));
@@ -133,10 +130,13 @@ public final class ShardExport {
     Kind kind = kindOf(store).orElseThrow();
     LongConsumer charge = limitFor(store, arc);
     List<Batch> parts = new ArrayList<>();
-    rowsOf(store).scan(arc, part -> {
-      charge.accept(RowBytes.of(part));
-      parts.add(part);
-    });
+    rowsOf(store)
+        .scan(
+            arc,
+            part -> {
+              charge.accept(RowBytes.of(part));
+              parts.add(part);
+            });
     if (parts.isEmpty()) {
       return List.of();
     }

@@ -1,8 +1,6 @@
 package dev.dunlin.serve.direct;
 
-import java.util.concurrent.Executor;
 import dev.dunlin.connect.kafka.Progress;
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,7 +67,8 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
         in -> in.readList(Backups.HeldShard::read));
   }
 
-  public static BackupCall<byte[]> read(long backup, ShardId shard, int segment, long offset, int length) {
+  public static BackupCall<byte[]> read(
+      long backup, ShardId shard, int segment, long offset, int length) {
     return new BackupCall<>(
         out ->
             out.writeByte('R')
@@ -131,7 +131,8 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
   }
 
   /** Starts an encoded call. The result writes its answer, on whichever thread the caller likes. */
-  static CompletableFuture<Consumer<WireWriter>> run(WireReader in, Database database, Executor jobs) {
+  static CompletableFuture<Consumer<WireWriter>> run(
+      WireReader in, Database database, Executor jobs) {
     Backups backups = database.backups();
     byte tag = in.readByte();
     return switch (tag) {
@@ -145,7 +146,9 @@ public record BackupCall<T>(Consumer<WireWriter> request, Function<WireReader, T
               backups.read(
                   in.readLong(),
                   new ShardId(in.readInt()),
-in.readInt(), in.readLong(), in.readInt()),
+                  in.readInt(),
+                  in.readLong(),
+                  in.readInt()),
               (bytes, out) -> out.writeBytes(bytes.array()));
       case 'J' -> {
         String order = in.readString();
@@ -153,7 +156,8 @@ in.readInt(), in.readLong(), in.readInt()),
             CompletableFuture.supplyAsync(() -> BackupJobs.load().run(order, backups), jobs),
             (result, out) -> out.writeString(result));
       }
-      case 'N' -> answering(backups.renew(in.readLong()), (isHeld, out) -> out.writeBoolean(isHeld));
+      case 'N' ->
+          answering(backups.renew(in.readLong()), (isHeld, out) -> out.writeBoolean(isHeld));
       case 'X' -> {
         backups.release(in.readLong());
         yield CompletableFuture.completedFuture(_ -> {});

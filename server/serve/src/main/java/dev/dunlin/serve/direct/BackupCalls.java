@@ -1,7 +1,5 @@
 package dev.dunlin.serve.direct;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import dev.dunlin.client.protocol.Request;
 import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.Bytes;
@@ -16,6 +14,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of one connection's {@link BackupCall}s, and runs them for an administrator. */
@@ -26,7 +26,9 @@ final class BackupCalls {
   /** Neither an engine's thread nor the connection's may spend its time on whole blocks. */
   private static final Executor ASIDE = Thread::startVirtualThread;
 
-  /** A job computes for long, and would hold up the sessions that share a virtual thread's carrier. */
+  /**
+   * A job computes for long, and would hold up the sessions that share a virtual thread's carrier.
+   */
   private final ExecutorService jobs =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("backup").factory());
 
@@ -75,7 +77,7 @@ final class BackupCalls {
 
   /** Gives up a call whose last part has not come, and the jobs that run. */
   void close() {
- var _ = jobs.shutdownNow();
+    var _ = jobs.shutdownNow();
     share.close();
   }
 
