@@ -151,7 +151,7 @@ class SparesTest {
 
   @Test
   void aSpareOnACrowdedMachineRestsSoonUnlessItHidesItsOwner() {
-    third.machine().setLoad(0.78);
+    third.machine().setLoad(0.88);
     assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 9 * SECOND)).isTrue();
 
     standby.machine().setLoad(0.95);
@@ -167,7 +167,7 @@ class SparesTest {
     console.scheduler.runFor(5 * SECOND);
     assertThat(versionsInASecond()).isGreaterThanOrEqualTo(usual - 2);
 
-    cluster.machines().forEach(machine -> machine.setLoad(0.7));
+    cluster.machines().forEach(machine -> machine.setLoad(0.8));
     console.scheduler.runFor(8 * SECOND);
     assertThat(versionsInASecond()).isLessThan(usual / 2);
     assertThat(runningSpares()).hasSize(8);

@@ -15,12 +15,13 @@ import java.util.random.RandomGenerator;
 final class Rests {
   /**
    * Of the machine, with what its host takes. Epochs grow and builds slow down at a lower load of
-   * the median machine, so a cluster that is busy all over tries those first.
+   * the median machine, so a cluster that is busy all over tries those first. It is high, since a
+   * spare that rests can take nothing over.
    */
-  private static final double CROWDED_PART = 0.75;
+  private static final double CROWDED_PART = 0.85;
 
   /** A spare that starts needs more CPU than one that runs, since its caches are cold. */
-  private static final double ROOMY_PART = 0.65;
+  private static final double ROOMY_PART = 0.75;
 
   private static final long SAMPLE_MILLIS = 1_000;
 
