@@ -71,6 +71,8 @@ final class Custody {
         } else {
           moreToCome = true;
         }
+      } else if (shardReplicas.isBestHeirOf(shard)) {
+        nowWarm.add(shard.id());
       }
     }
     boolean hasNews = !nowComplete.equals(complete) || !nowWarm.equals(warm);

@@ -675,6 +675,11 @@ public final class Engine {
 
   private final class FromRun extends ToMembers implements TermRuntime.Outbox {
     @Override
+    public long waitingBytes(NodeId peer) {
+      return environment.network().waitingBytes(requireNonNull(seat).addressOf(peer));
+    }
+
+    @Override
     public void stranded(String why) {
       if (requireNonNull(run).isOwner()) {
         askForNewRouting(why);

@@ -54,11 +54,16 @@ import org.jspecify.annotations.Nullable;
 final class TermRuntime implements LocalShards.Listener {
   /** What it asks of its node. */
   interface Outbox extends Peers {
+    long waitingBytes(NodeId peer);
+
     /** It can get no further in this routing term. */
     void stranded(String why);
   }
 
   private static final long CONGESTED_WAIT_MILLIS = 5;
+
+  /** No more waits for one spare, so one that stalls costs little. It asks for what is left out. */
+  private static final int SPARE_PART_OF_CONGESTION = 16;
 
   private final NodeParts parts;
   private final Outbox out;
@@ -439,7 +444,9 @@ final class TermRuntime implements LocalShards.Listener {
 
     @Override
     public boolean feeds(NodeId other) {
-      return parts.replicas().spares().feeds(other);
+      return !parts.replicas().spares().isResting(other)
+          && out.waitingBytes(other)
+              < parts.environment().memory().congestedBytes() / SPARE_PART_OF_CONGESTION;
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.dunlin.log;
 
-import static dev.dunlin.core.Invariants.check;
-
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
@@ -136,11 +134,6 @@ final class Leader implements Role {
   /** What it has kept was meant to follow its own tail. */
   private void checkIncumbency() {
     if (committedBefore > 0 && !survey.source().equals(self)) {
-      check(
-          Ballot.ofStamp(survey.tail().stamp()).round() > 0,
-          "node %d has written to shard %d, which this one never ceased to lead",
-          survey.source().number(),
-          shard);
       committedBefore = 0;
 
       deferred.clear();

@@ -193,8 +193,9 @@ final class Draft {
   /** Whether a node could own a shard with no new routing term. See {@link Terms}. */
   boolean isAtHome(NodeId node, Group group) {
     return before.hasGuests()
+        && before.homeOf(node).id().equals(group.id())
         && !busy.contains(node)
-        && before.homeOf(node).id().equals(group.id());
+        && !before.routingTerms().formerOwners().contains(node);
   }
 
   boolean isUp(NodeId node) {
@@ -271,11 +272,12 @@ final class Draft {
     long bestCost = Long.MAX_VALUE;
     for (NodeId node : candidates) {
       long clash = clash(mates, member(node));
-      // By crowding, then formers, then load, then zones. This runs for every member.
+      // By crowding, then formers, then load, then homes, then zones. This runs for every member.
       long cost =
           ((long) crowding(mates, member(node)) << 56)
               | (group.formers.contains(node) ? 0 : 1L << 48)
-              | ((long) kept(node) << 9)
+              | ((long) kept(node) << 10)
+              | (isAtHome(node, group) ? 0 : 1L << 9)
               | (busy.contains(node) ? 1L << 8 : 0)
               | (group.witnesses.nodes.contains(node) ? 1L << 7 : 0)
               | clash;

@@ -19,8 +19,8 @@ import java.util.Set;
  * @param spent the same for {@link Member#spent}
  * @param complete keepers that report holding all that they should of a shard. From its owner, that
  *     also says that its term has opened
- * @param warm successors that report having a shard's state in memory, and owners that have that of
- *     its halves
+ * @param warm successors that report having a shard's state in memory, spares that have it while
+ *     the standby does not, and owners that have that of its halves
  * @param commonEpoch for a pending history, the last epoch that every recovered log has closed
  * @param renew whether a message may have been lost, which takes a new roster even if nothing else
  *     changes

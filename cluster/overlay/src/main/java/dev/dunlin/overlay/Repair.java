@@ -89,6 +89,7 @@ final class Repair {
                 .thenComparing(node -> !node.equals(group.successor))
                 .thenComparing(draft::isLeaving)
                 .thenComparing(draft::isSlow)
+                .thenComparing(node -> !facts.warm().contains(new Facts.Replica(group.id(), node)))
                 .thenComparing(node -> !draft.isAtHome(node, group))
                 .thenComparing(node -> !node.equals(group.standby()))
                 .thenComparingInt(node -> gained.getOrDefault(node, 0))

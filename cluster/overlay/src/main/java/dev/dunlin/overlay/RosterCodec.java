@@ -53,6 +53,7 @@ public final class RosterCodec {
             roster.routingTerms().homes(),
             RosterCodec::writeNode,
             (index, to) -> to.writeInt(index))
+        .writeList(roster.routingTerms().formerOwners(), RosterCodec::writeNode)
         .writeLong(roster.descent().since())
         .writeList(
             roster.descent().revivals(),
@@ -110,7 +111,8 @@ public final class RosterCodec {
         : new Routing(
             term,
             in.readLong(),
-            new TreeMap<>(in.readMap(each -> new NodeId(each.readInt()), WireReader::readInt)));
+            new TreeMap<>(in.readMap(each -> new NodeId(each.readInt()), WireReader::readInt)),
+            readNodes(in));
   }
 
   private static Descent readDescent(WireReader in) {

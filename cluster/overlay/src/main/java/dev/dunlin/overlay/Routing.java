@@ -1,5 +1,6 @@
 package dev.dunlin.overlay;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.List;
@@ -14,11 +15,13 @@ import java.util.TreeMap;
  *     message of another
  * @param homes where there are guests, the ring index of the shard that each replica kept when the
  *     term began. Not to be changed
+ * @param formerOwners those that have given a shard up in this term
  */
-public record Routing(long term, long requests, SortedMap<NodeId, Integer> homes) {
+public record Routing(
+    long term, long requests, SortedMap<NodeId, Integer> homes, List<NodeId> formerOwners) {
   /** A term in which no node has a home of its own. */
   public static Routing of(long term) {
-    return new Routing(term, term, Collections.emptySortedMap());
+    return new Routing(term, term, Collections.emptySortedMap(), List.of());
   }
 
   /** The term that a roster begins. A node is at home with the shard that it runs, if any. */
@@ -40,15 +43,15 @@ public record Routing(long term, long requests, SortedMap<NodeId, Integer> homes
         }
       }
     }
-    return new Routing(roster.number(), roster.number(), homes);
+    return new Routing(roster.number(), roster.number(), homes, List.of());
   }
 
-  Routing withRequests(long roster) {
-    return new Routing(term, roster, homes);
+  Routing withRequests(long roster, List<NodeId> replaced) {
+    return new Routing(term, roster, homes, Lists.concat(formerOwners, replaced));
   }
 
   public Routing withHomes(SortedMap<NodeId, Integer> others) {
-    return new Routing(term, requests, others);
+    return new Routing(term, requests, others, formerOwners);
   }
 
   /**

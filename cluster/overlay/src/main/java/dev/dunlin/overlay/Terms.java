@@ -69,8 +69,11 @@ public final class Terms {
     }
     if (keepsRouting) {
       Routing routing = before.routingTerms();
+      List<NodeId> replaced =
+          ownersOf(before).stream().filter(node -> !owners.contains(node)).sorted().toList();
       return after.with(
-          List.copyOf(shards), keepsRequests ? routing : routing.withRequests(after.number()));
+          List.copyOf(shards),
+          keepsRequests ? routing : routing.withRequests(after.number(), replaced));
     }
     // Each owner reports where its log ends, so no spare of the last term may still lead that.
     shards.replaceAll(
@@ -88,7 +91,9 @@ public final class Terms {
    * shard or a node's rows. If it finds that it cannot go on, it asks for a new term.
    */
   private static boolean keepsPlace(Roster before, Shard old, Roster after, Shard shard) {
+    // A former owner may have skipped the rosters in which it was none, and take itself to go on.
     return before.hasGuests()
+        && !before.routingTerms().formerOwners().contains(shard.owner())
         && ownsOne(before, old.owner())
         && ownsOne(after, shard.owner())
         && before.homeOf(old.owner()).equals(old)

@@ -67,6 +67,44 @@ class TermsTest {
     assertThat(Terms.areRenewed(unrelated, loss(3, 5), 3)).isFalse();
   }
 
+  @Test
+  void withGuestsASpareTakesItsShardWithinTheRoutingTermButNeverTakesItBack() {
+    Roster start = nextWithGuests(roster(1, Set.of()), List.of(), FIRST, SECOND);
+    Shard handed = shard(2, nodes(1, 0, 2), nodes(0, 1, 2), nodes());
+    Roster away = nextWithGuests(start, List.of(), handed, SECOND);
+    assertThat(terms(away)).containsExactly(3L, 2L, 2L);
+    assertThat(away.requests()).isEqualTo(3);
+    assertThat(away.homeOf(new NodeId(0))).isEqualTo(away.shards().getFirst());
+    assertThat(nextWithGuests(away, List.of(), FIRST, SECOND).routing()).isEqualTo(4);
+  }
+
+  @Test
+  void aSpareWhoseRowsGoToAnotherPlaceNeedsANewRoutingTerm() {
+    Roster start = nextWithGuests(roster(1, Set.of()), List.of(), FIRST, SECOND);
+    Shard joined = shard(3, nodes(3, 4, 6), nodes(3, 4, 6), nodes());
+    Roster moved = nextWithGuests(start, List.of(), FIRST, joined);
+    assertThat(moved.requests()).isEqualTo(2);
+    Shard handed = shard(3, nodes(6, 4, 3), nodes(3, 4, 6), nodes());
+    Roster away = nextWithGuests(moved, List.of(), FIRST, handed);
+    assertThat(away.routing()).isEqualTo(4);
+    assertThat(away.homeOf(new NodeId(6))).isEqualTo(away.shards().getLast());
+  }
+
+  @Test
+  void withGuestsALossEndsTheRoutingTermOnlyIfAnOwnerHasLostAll() {
+    Roster start = nextWithGuests(roster(1, Set.of()), List.of(), FIRST, SECOND);
+    Roster mended = nextWithGuests(start, List.of(loss(0, 3)), FIRST, SECOND);
+    assertThat(List.of(mended.routing(), mended.requests())).containsExactly(2L, 3L);
+    assertThat(Terms.areRenewed(mended, loss(0, 3), 2)).isTrue();
+    assertThat(Terms.areRenewed(mended, loss(3, 3), 2)).isFalse();
+    assertThat(nextWithGuests(start, List.of(loss(3, 3)), FIRST, SECOND).routing()).isEqualTo(3);
+  }
+
+  private static Roster nextWithGuests(Roster before, List<Terms.Loss> losses, Shard... shards) {
+    Roster after = roster(before.number() + 1, Set.of(), shards);
+    return Terms.assign(before, after.foundedAs(1, new LargeLayout(0, 1, 3)), losses);
+  }
+
   private static List<Long> afterLoss(int one, int other) {
     return terms(
         Terms.assign(START, roster(3, Set.of(), FIRST, SECOND), List.of(loss(one, other))));

@@ -43,6 +43,11 @@ final class Asks {
 
   private static final long PAUSE_MILLIS_MAX = KEPT_MILLIS / 4;
 
+  private static final long DROP_PAUSE_MILLIS = 50;
+
+  /** A replay keeps thousands of rounds open, and nothing is lost then. */
+  private static final int ROUNDS_PER_PASS_MAX = 32;
+
   private final Station station;
   private final Rounds rounds;
   private final Crew crew;
@@ -58,6 +63,7 @@ final class Asks {
   /** Its shard may never send in an epoch up to this one. */
   private long silentThrough = Long.MIN_VALUE;
 
+  private long dropAtMillis = Long.MIN_VALUE;
   private boolean isTimerSet;
 
   Asks(Station station, Rounds rounds, Crew crew, Trees.Outbox out, Consumer<Outgoing> release) {
@@ -80,7 +86,7 @@ final class Asks {
     if (!round.asks.isAwaited) {
       pending.remove(round);
     }
-    setTimer();
+    dropOld();
   }
 
   /** This spare has become the owner. It needs no round up to an epoch that it has finished. */
@@ -95,11 +101,12 @@ final class Asks {
       round.asks.pauseMillis = crew.racing.askMillis() / 2;
       round.asks.dueAtMillis = Long.MIN_VALUE;
     }
-    askIfDue();
+    askIfDue(Integer.MAX_VALUE);
   }
 
   /** Another runner lacks these messages. */
   void answer(NodeId asker, List<ExchangeMessageName> names) {
+    dropOld();
     List<ExchangeMessageName> gone = new ArrayList<>();
     for (ExchangeMessageName name : names) {
       int from = name.from(station.grid);
@@ -168,26 +175,26 @@ final class Asks {
   }
 
   private void setTimer() {
-    if (!isTimerSet && !(pending.isEmpty() && kept.isEmpty())) {
+    if (!isTimerSet && !pending.isEmpty()) {
       isTimerSet = true;
       out.schedule(
           crew.racing.askMillis() / 2,
           () -> {
             isTimerSet = false;
-            askIfDue();
-            dropOld();
+            askIfDue(ROUNDS_PER_PASS_MAX);
             setTimer();
           });
     }
   }
 
-  private void askIfDue() {
+  private void askIfDue(int roundsMax) {
+    int roundsLeft = roundsMax;
     long nowMillis = out.nowMillis();
     Map<NodeId, List<ExchangeMessageName>> byRunner = new TreeMap<>();
     for (Round round : List.copyOf(pending)) {
       if (!rounds.isOpen(round)) {
         pending.remove(round);
-      } else if (nowMillis >= round.asks.dueAtMillis) {
+      } else if (nowMillis >= round.asks.dueAtMillis && roundsLeft-- > 0) {
         round.asks.pauseMillis = Math.min(PAUSE_MILLIS_MAX, 2 * round.asks.pauseMillis);
         round.asks.dueAtMillis = nowMillis + round.asks.pauseMillis;
         collect(round, byRunner);
@@ -248,6 +255,10 @@ final class Asks {
   }
 
   private void dropOld() {
+    if (out.nowMillis() < dropAtMillis) {
+      return;
+    }
+    dropAtMillis = out.nowMillis() + DROP_PAUSE_MILLIS;
     long bytes = kept.stream().mapToLong(Round::keptBytes).sum();
     long oldestMillis = out.nowMillis() - KEPT_MILLIS;
     while (!kept.isEmpty()

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /**
  * Says when a spare sends a hop that it has ready: only if the owner's own part of that hop is
- * late. While the owner stays late, it does not wait. See journal/takeover.md.
+ * late. While the owner stays late, it does not wait. See journal/terms-that-outlive-owners.md.
  */
 final class Hedges {
   private final long waitMillis;
@@ -29,7 +29,7 @@ final class Hedges {
     if (!isUnsent(ready)) {
       return;
     }
-    if (isOwnerLate || waitMillis == 0) {
+    if (isOwnerLate) {
       release.accept(ready);
     } else {
       waiting.add(ready);

@@ -80,6 +80,9 @@ public record Environment(
 
     /** How much waits to be sent, to all peers together. Any thread may ask. */
     long waitingBytes();
+
+    /** The same for one peer. */
+    long waitingBytes(String address);
   }
 
   /**

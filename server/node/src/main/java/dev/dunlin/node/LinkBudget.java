@@ -1,6 +1,8 @@
 package dev.dunlin.node;
 
 import dev.dunlin.engine.api.SendWindow;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What some links hold together. They may be on several threads. */
@@ -11,6 +13,7 @@ final class LinkBudget {
   private final long waitingBytesMax;
   private final int threadCount;
   private final AtomicLong waitingBytes = new AtomicLong();
+  private final Map<String, AtomicLong> waitingBytesByPeer = new ConcurrentHashMap<>();
   private final AtomicLong inFlightBytes = new AtomicLong();
 
   /**
@@ -27,6 +30,11 @@ final class LinkBudget {
     return waitingBytes.get();
   }
 
+  long waitingBytes(String peer) {
+    AtomicLong bytes = waitingBytesByPeer.get(peer);
+    return bytes == null ? 0 : bytes.get();
+  }
+
   boolean isExceeded() {
     return waitingBytes() > waitingBytesMax;
   }
@@ -39,16 +47,19 @@ final class LinkBudget {
   /** One link's part. */
   final class Share {
     private final SendWindow window;
+    private final AtomicLong waitingForPeer;
     private long countedWaiting;
     private long countedInFlight;
 
-    Share(SendWindow window) {
+    Share(String peer, SendWindow window) {
+      waitingForPeer = waitingBytesByPeer.computeIfAbsent(peer, _ -> new AtomicLong());
       this.window = window;
     }
 
     /** Call after each change of the window. */
     void recount() {
       waitingBytes.addAndGet(window.unsentBytes() - countedWaiting);
+      waitingForPeer.addAndGet(window.unsentBytes() - countedWaiting);
       inFlightBytes.addAndGet(window.inFlightBytes() - countedInFlight);
       countedWaiting = window.unsentBytes();
       countedInFlight = window.inFlightBytes();

@@ -45,6 +45,11 @@ record LinkRouter(Links control, Carrier bulk, List<Carrier> data) implements En
     return bulk.links().waitingBytes();
   }
 
+  @Override
+  public long waitingBytes(String peer) {
+    return bulk.links().waitingBytes(peer);
+  }
+
   private Carrier carrier(String peer, TrafficClass trafficClass) {
     return trafficClass == TrafficClass.BULK
         ? bulk

@@ -51,6 +51,11 @@ final class LinkThread implements Environment.Network, AutoCloseable {
   }
 
   @Override
+  public long waitingBytes(String peer) {
+    return links.waitingBytes(peer);
+  }
+
+  @Override
   public void close() {
     // An event loop that has stopped makes no more room.
     room.release(Integer.MAX_VALUE - 2 * UNREAD_BYTES_MAX);

@@ -119,6 +119,11 @@ final class Links implements Environment.Network, OutLink.Listener {
     return budget.waitingBytes();
   }
 
+  @Override
+  public long waitingBytes(String peer) {
+    return budget.waitingBytes(peer);
+  }
+
   /** Call on the event loop. */
   void send(String to, TrafficClass trafficClass, byte[] message) {
     check(message.length <= InLink.MESSAGE_BYTES_MAX, "a message is over 1 GB");

@@ -53,7 +53,7 @@ final class OutLink implements OutConnection.Listener {
     this.tls = tls;
     this.eventLoop = eventLoop;
     this.listener = listener;
-    share = budget.new Share(window);
+    share = budget.new Share(greeting.to(), window);
   }
 
   String peer() {

@@ -128,6 +128,18 @@ class SparesTest {
   }
 
   @Test
+  void theShardGoesToTheSpareThatIsRunning() {
+    long routing = roster().routing();
+    standby.machine().setLoad(0.95);
+    console.awaitUntil(() -> standby.spareLagMillis().isEmpty());
+    console.scheduler.runFor(3 * SECOND);
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 2 * SECOND)).isTrue();
+    console.scheduler.runFor(SECOND);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
   void aNewOwnerWhoseSpareWasRestingAsksForANewRoutingTerm() {
     long routing = roster().routing();
     List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.95));

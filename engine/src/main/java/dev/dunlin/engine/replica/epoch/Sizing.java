@@ -44,12 +44,11 @@ public final class Sizing {
 
   /**
    * A spare waits for a small part of an epoch before it sends for its owner, and a runner for
-   * about an epoch before it asks. See journal/takeover.md.
+   * about an epoch before it asks. See journal/terms-that-outlive-owners.md.
    */
   public static Racing racing(Roster roster, Memory memory) {
     return new Racing(
-        Long.getLong(
-            "dunlin.hedgeMillis", HEDGE_MILLIS_MIN + slackMillis(roster) / HEDGES_IN_SLACK),
+        HEDGE_MILLIS_MIN + slackMillis(roster) / HEDGES_IN_SLACK,
         epochMillis(roster),
         memory.congestedBytes() / 2);
   }

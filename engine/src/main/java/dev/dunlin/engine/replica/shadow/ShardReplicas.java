@@ -113,6 +113,19 @@ public final class ShardReplicas {
     return runningSpare().isPresent();
   }
 
+  /** Whether its spare could go on as a shard's owner, and the standby, which would get it, not. */
+  public boolean isBestHeirOf(Shard shard) {
+    Placed now = placed;
+    return now != null
+        && runningSpare()
+            .filter(replica -> replica.localShard().id().equals(shard.id()))
+            .isPresent()
+        && shard
+            .standby()
+            .filter(node -> !node.equals(now.self()) && !spares.isRunning(shard.id(), node))
+            .isPresent();
+  }
+
   private Optional<ShardReplica> runningSpare() {
     return running.values().stream()
         .map(Running::replica)

@@ -27,7 +27,7 @@ public final class Spares {
   /** A spare repeats its need, so one that is silent for this long is resting or gone. */
   private static final long NEED_MILLIS_MAX = 5_000;
 
-  private record Spare(ShardId shard, NodeId node) {}
+  private record Copy(ShardId shard, NodeId node) {}
 
   private record Heard(ReplicaMessage.Need need, long atMillis) {}
 
@@ -36,9 +36,9 @@ public final class Spares {
   private record Placed(NodeId self, Ring ring, Runners runners) {}
 
   private final Post post;
-  private final Environment environment;
+
   private final Loop clock;
-  private final Map<Spare, Heard> needs = new HashMap<>();
+  private final Map<Copy, Heard> needs = new HashMap<>();
 
   /** For each owned shard that has resumed in the present routing term. */
   private final Map<ShardId, Lead> leads = new HashMap<>();
@@ -54,7 +54,7 @@ public final class Spares {
   Spares(Post post, Environment environment) {
 
     this.post = post;
-    this.environment = environment;
+
     clock = environment.eventLoop();
   }
 
@@ -77,15 +77,6 @@ public final class Spares {
     outrunAtMillis.clear();
   }
 
-  /**
-   * Whether to send a spare the exchanges' messages. While the links are filling up it gets none,
-   * since a spare that takes nothing would make writes wait.
-   */
-  public boolean feeds(NodeId spare) {
-    return !isResting(spare)
-        && environment.network().waitingBytes() < environment.memory().congestedBytes() / 2;
-  }
-
   /** An owned shard's barrier has said this. Its spares' are to say the same. */
   public void said(ShardId shard, long storedCut, long shortages) {
     readings.put(shard, new Readings(storedCut, shortages));
@@ -98,6 +89,14 @@ public final class Spares {
         .mapToLong(ReplicaMessage.Need::heardThrough)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether a spare has lately said that it runs a shard. */
+  boolean isRunning(ShardId shard, NodeId spare) {
+    Heard heard = needs.get(new Copy(shard, spare));
+    return heard != null
+        && heard.need().finished() > 0
+        && clock.nowMillis() - heard.atMillis() < NEED_MILLIS_MAX / 2;
   }
 
   /** For how long some spare has been ahead of this node, which owns its shard, or 0. */
@@ -126,7 +125,7 @@ public final class Spares {
 
   void receive(NodeId from, ReplicaMessage.Need need) {
     if (sparesOf(need.shard()).contains(from)) {
-      needs.put(new Spare(need.shard(), from), new Heard(need, clock.nowMillis()));
+      needs.put(new Copy(need.shard(), from), new Heard(need, clock.nowMillis()));
       Lead lead = leads.get(need.shard());
       if (lead != null && need.finished() > lead.finished()) {
         outrunAtMillis
@@ -151,7 +150,8 @@ public final class Spares {
     }
   }
 
-  private boolean isResting(NodeId spare) {
+  /** Whether it has asked to be sent no rows. */
+  public boolean isResting(NodeId spare) {
     Long untilMillis = restingUntilMillis.get(spare);
     return untilMillis != null && clock.nowMillis() < untilMillis;
   }

@@ -84,9 +84,13 @@ public final class Bystander {
 
   /** Of the writes that were planned from some time on. Call once it has all results. */
   public Waits waitsSince(long micros) {
+    return waitsBetween(micros, Long.MAX_VALUE);
+  }
+
+  public Waits waitsBetween(long fromMicros, long untilMicros) {
     long[] sorted =
         probes.stream()
-            .filter(probe -> probe.plannedMicros >= micros)
+            .filter(probe -> probe.plannedMicros >= fromMicros && probe.plannedMicros < untilMicros)
             .mapToLong(probe -> shownAt(probe).orElseThrow() - probe.plannedMicros)
             .sorted()
             .toArray();

@@ -494,6 +494,12 @@ public final class NodeProcess {
       throw new AssertionError("no message is ever damaged here", why);
     }
 
+    /** Its messages share one queue. */
+    @Override
+    public long waitingBytes(String address) {
+      return waitingBytes();
+    }
+
     @Override
     public long waitingBytes() {
       return linkBacklogBytes
