@@ -20,8 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A sink into a history, against the other features. */
 @Timeout(240)
-final class HistoryTest {
+final class HistoryTest extends CaseTable {
   private static final String START =
       """
       CREATE TABLE t (k INT PRIMARY KEY, n INT, at TIMESTAMPTZ);
@@ -158,23 +156,8 @@ final class HistoryTest {
       CREATE SINK x FROM v INTO g -> 42P07
       """;
 
-  @TempDir static Path shared;
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() {
-    cluster = TestCluster.start(shared, 3);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   static Stream<Named<String>> cases() {
-    return Stream.of(CASES.split("\n\n"))
-        .map(text -> text.split("\n", 2))
-        .map(parts -> Named.of(parts[0], parts[1]));
+    return scriptsIn(CASES);
   }
 
   @ParameterizedTest

@@ -19,8 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A plain view or a function is replaced under materialized views, against the other features. */
 @Timeout(240)
-final class ReplacedUnderRulesTest {
+final class ReplacedUnderRulesTest extends CaseTable {
   private static final String START =
       """
       DROP TABLE IF EXISTS pay, renamed, other CASCADE;
@@ -134,23 +132,8 @@ final class ReplacedUnderRulesTest {
       CREATE OR REPLACE VIEW ok AS SELECT id, n, at FROM pay -> 0A000
       """;
 
-  @TempDir static Path shared;
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() {
-    cluster = TestCluster.start(shared, 3);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
-
   static Stream<Named<String>> cases() {
-    return Stream.of(CASES.split("\n\n"))
-        .map(text -> text.split("\n", 2))
-        .map(parts -> Named.of(parts[0], parts[1]));
+    return scriptsIn(CASES);
   }
 
   @ParameterizedTest
