@@ -4,11 +4,13 @@ import dev.dunlin.core.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +45,7 @@ final class Asks {
 
   private static final long PAUSE_MILLIS_MAX = KEPT_MILLIS / 4;
 
+  private static final long ALERT_MILLIS = 1_000;
   private static final long DROP_PAUSE_MILLIS = 50;
 
   /** A replay keeps thousands of rounds open, and nothing is lost then. */
@@ -64,6 +67,8 @@ final class Asks {
   private long silentThrough = Long.MIN_VALUE;
 
   private long dropAtMillis = Long.MIN_VALUE;
+  private final Map<NodeId, Long> askedAtMillis = new HashMap<>();
+  private long alertedAtMillis = Long.MIN_VALUE / 2;
   private boolean isTimerSet;
 
   Asks(Station station, Rounds rounds, Crew crew, Trees.Outbox out, Consumer<Outgoing> release) {
@@ -104,9 +109,33 @@ final class Asks {
     askIfDue(Integer.MAX_VALUE);
   }
 
+  /** Whether a spare has asked so lately that it is sent the hops which it only relays. */
+  boolean isAlert(NodeId spare) {
+    return out.nowMillis() - askedAtMillis.getOrDefault(spare, Long.MIN_VALUE / 2) < ALERT_MILLIS;
+  }
+
+  /** This spare has had to send for its owner, so it will have to relay too. */
+  void alert() {
+    if (out.nowMillis() - alertedAtMillis < ALERT_MILLIS / 2) {
+      return;
+    }
+    alertedAtMillis = out.nowMillis();
+    Set<NodeId> senders = new TreeSet<>();
+    for (Station.Stop stop : station.stops) {
+      if (stop.hop() < station.hops - 1) {
+        for (int digit : station.sourceDigits(stop)) {
+          senders.addAll(crew.othersAt(station.across(stop, digit)));
+        }
+      }
+    }
+    senders.forEach(sender -> send(sender, ASK, List.of()));
+    askNow();
+  }
+
   /** Another runner lacks these messages. */
   void answer(NodeId asker, List<ExchangeMessageName> names) {
     dropOld();
+    askedAtMillis.put(asker, out.nowMillis());
     List<ExchangeMessageName> gone = new ArrayList<>();
     for (ExchangeMessageName name : names) {
       int from = name.from(station.grid);

@@ -155,7 +155,7 @@ public final class Trees {
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
     station = new Station(owner, ring, grid);
     rounds = new Rounds(station, this::opened);
-    hedges = new Hedges(racing.hedgeMillis(), out, this::release);
+    hedges = new Hedges(racing.hedgeMillis(), out, this::releaseHedge);
     asks = ring.roster().hasGuests() ? new Asks(station, rounds, crew, out, this::release) : null;
   }
 
@@ -345,6 +345,11 @@ public final class Trees {
     }
   }
 
+  private void releaseHedge(Outgoing held) {
+    release(held);
+    requireNonNull(asks).alert();
+  }
+
   private void release(Outgoing held) {
     withRows(held.bytes(), held.takeRows(), lanes -> pack(held, lanes));
   }
@@ -384,7 +389,7 @@ public final class Trees {
       messages[digit] = seal(outgoing, digit, split);
       return () -> {
         out.send(crew.ownerAt(next), messages[digit]);
-        sendToSpares(next, messages[digit]);
+        sendToSpares(next, messages[digit], stop.hop() < grid.hops() - 1);
       };
     }
     boolean isCopied = asks != null && !crew.isSpare();
@@ -400,15 +405,15 @@ public final class Trees {
                 new WireReader(WireWriter.encode(to -> split.write(digit, to))));
     return () -> {
       if (isCopied) {
-        sendToSpares(next, messages[digit]);
+        sendToSpares(next, messages[digit], false);
       }
       arrive(outgoing.round, station.stop(next, stop.hop()), station.ownDigit(stop), own);
     };
   }
 
-  private void sendToSpares(int place, byte[] message) {
+  private void sendToSpares(int place, byte[] message, boolean isRelayed) {
     for (NodeId spare : crew.sparesAt(place)) {
-      if (out.feeds(spare)) {
+      if (out.feeds(spare) && (!isRelayed || requireNonNull(asks).isAlert(spare))) {
         out.send(spare, message);
       }
     }
