@@ -169,3 +169,13 @@ That also ended a first try of this run while it made its views, and we started 
 4. Epochs grow when any node is short of CPU. They were twice as long here, and that rule is the likely cause.
 
 The next run needs both builds on the machines at the same time, or several turns of each.
+
+# With log first and takeover
+
+## The question for 120 nodes, again
+
+Is the usual case quick again, now that epochs follow the median machine? And does takeover hide a starved machine, a frozen one and a kill, as it does in the simulator?
+
+**Why one machine cannot tell.** On its busy cores all spares rest, so nobody can take a log over.
+
+**Smallest cluster.** The same 15 machines of 8 cores, and one for the generator.
