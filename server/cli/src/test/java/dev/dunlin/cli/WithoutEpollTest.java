@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.node.Address;
@@ -7,17 +8,21 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes with Netty's native code switched off, as on macOS. */
 class WithoutEpollTest {
+  /** With fewer than three, the node would end just after it has taken its port. */
+  private final List<Address> founders = Address.freeLoopbackRange(3);
+
   @TempDir Path directory;
 
   @Test
   void aNodeListensOnlyOnLoopback() throws Exception {
     Run.dunlin("init", "--credentials=" + directory.resolve("credentials")).assertSuccess();
-    Address own = Address.freeLoopbackRange(1).getFirst();
+    Address own = founders.getFirst();
 
     assertThat(logOfNode(new Address("0.0.0.0", own.port()), own))
         .contains("needs Linux's epoll", "listen on 127.0.0.1")
@@ -42,7 +47,7 @@ class WithoutEpollTest {
                 "--credentials=" + directory.resolve("credentials"),
                 "--listen=" + listen,
                 "--advertise=" + own,
-                "--join=" + own)
+                "--join=" + founders.stream().map(Address::toString).collect(joining(",")))
             .redirectErrorStream(true)
             .redirectOutput(log.toFile())
             .start();
