@@ -45,7 +45,7 @@ These are 81 simulated nodes on three hops. In the noisy phase every node but th
 | the same, but spares get the hops that they only relay once they ask | 43 | 54, 86 | 66, 238; 76, 280 |
 
 The first way was the product's until now. It is 7 ms quicker when nothing is wrong, for twice the messages, and about the same in the tail.
-The third saves another quarter of the messages. But a spare whose owner stalls between two hops has nothing to relay until its next ask, and that shows in the longest wait.
+The third saves another quarter of the messages. But a spare whose owner stalls between two hops has nothing to relay until its next ask, and that shows in the longest wait. It is commit `ada42004`, in the history of the main branch.
 
 ## What it gains
 
