@@ -424,7 +424,9 @@ final class OwnerRuntime implements Cluster {
     @Override
     public int sendToGuest(NodeId guest, Consumer<WireWriter> body) {
       byte[] message = seat.seal(Envelope.HOSTING, body);
-      newest.send(guest, message);
+      if (newest.isUp(guest)) {
+        newest.send(guest, message);
+      }
       return message.length;
     }
 

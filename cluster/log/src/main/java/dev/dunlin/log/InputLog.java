@@ -337,6 +337,11 @@ public final class InputLog {
         + (roles.get(shard.number()) instanceof Leader leader ? leader.deferredCloses() : 0);
   }
 
+  /** The last epoch whose close this copy has, and knows to be committed. */
+  public long committedEpoch(ShardId shard) {
+    return tailUpTo(shard, Long.MAX_VALUE).after();
+  }
+
   /** The last epoch in which it has logged an input, or else {@link #trimmedThrough}. */
   public long lastInputEpoch(ShardId shard) {
     return copyOf(shard).lastInputEpoch();

@@ -170,7 +170,10 @@ public final class Epochs {
         Math.max(
             Math.max(safeCut, log.trimmedThrough(copy.id())),
             Math.max(catalogHistory.safeCut(), catalogHistory.skippedThrough()));
-    if (start == null || copy.finished() < keptAfter) {
+    // A copy may have been opened at a checkpoint that its own log has yet to reach.
+    if (start == null
+        || copy.finished() < keptAfter
+        || copy.closed() > log.committedEpoch(copy.id())) {
       return OptionalLong.empty();
     }
     spare = null;
