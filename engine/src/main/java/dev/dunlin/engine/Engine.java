@@ -316,7 +316,7 @@ public final class Engine {
     return switch (envelope) {
       // The log knows each shard's term, and a shadow knows its stream.
       case LOG, SHADOW, DISK_ROOM, ROLL_CALL -> 0;
-      case TREE -> roster.routing();
+      case TREE, TO_STAND_IN, FROM_STAND_IN -> roster.routing();
       case ROUTED, BROADCAST -> roster.requests();
       case HOSTING -> hostingSince;
       // Replicas only tell each other again what they have, and copies go on where they were.
@@ -372,10 +372,11 @@ public final class Engine {
       } else {
         log.flush();
       }
-    } else if (run != null && (envelope == Envelope.TREE || run.isOwner())) {
-      run.receive(from, envelope, in, message);
-    } else if (guest != null && envelope != Envelope.TREE) {
+    } else if (guest != null
+        && (envelope == Envelope.HOSTING || envelope == Envelope.FROM_STAND_IN)) {
       guest.receive(from, envelope, in);
+    } else if (run != null) {
+      run.receive(from, envelope, in, message);
     }
   }
 
@@ -496,7 +497,7 @@ public final class Engine {
     } else if (next.roster.isReadable()
         && next.roster.isServing(next.self)
         && next.ring.ownedBy(next.self).isEmpty()) {
-      guest = new GuestRuntime(next, process, environment, localShards, majority, gateway.events());
+      guest = new GuestRuntime(next, process, parts, this::sendToMember);
     }
     pauseForCatchUp();
     checkpointThread.adopt(next);
@@ -526,6 +527,15 @@ public final class Engine {
     if (run != null) {
       localShards.reportTo(run);
       run.queueTurn();
+    }
+  }
+
+  /** It may be this node. A message for one that is not up is dropped. */
+  private void sendToMember(NodeId to, byte[] message) {
+    if (seat != null && to.equals(seat.self)) {
+      environment.eventLoop().execute(() -> receive(address, message));
+    } else if (seat != null && seat.isUp(to)) {
+      seat.send(to, message);
     }
   }
 
@@ -658,6 +668,9 @@ public final class Engine {
         run.queueTurn();
       }
       shardReplicas.queueAdvance();
+      if (guest != null) {
+        guest.followLog();
+      }
     }
 
     @Override
@@ -698,9 +711,7 @@ public final class Engine {
 
     @Override
     public final void send(NodeId to, byte[] message) {
-      if (seat != null && seat.isUp(to)) {
-        seat.send(to, message);
-      }
+      sendToMember(to, message);
     }
   }
 

@@ -20,7 +20,9 @@ enum Envelope {
   SHADOW(7),
   DISK_ROOM(8),
   ROLL_CALL(9),
-  HOSTING(20);
+  HOSTING(20),
+  TO_STAND_IN(21),
+  FROM_STAND_IN(22);
 
   private static final List<Envelope> ALL = List.of(values());
   private static final byte[] NO_CHECKSUM = new byte[Integer.BYTES];

@@ -1,7 +1,9 @@
 package dev.dunlin.engine;
 
-import static dev.dunlin.core.MalformedException.require;
-
+import java.util.function.BiConsumer;
+import dev.dunlin.overlay.Shard;
+import java.util.Optional;
+import dev.dunlin.log.InputLog;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -28,7 +30,9 @@ final class GuestRuntime implements HostedCluster.Outbox {
   private final long process;
   private final Environment environment;
   private final LocalShards localShards;
+  private final InputLog log;
   private final Majority majority;
+  private final BiConsumer<NodeId, byte[]> send;
   private final Gateway.Events gateway;
 
   private Seat seat;
@@ -38,16 +42,16 @@ final class GuestRuntime implements HostedCluster.Outbox {
   GuestRuntime(
       Seat seat,
       long process,
-      Environment environment,
-      LocalShards localShards,
-      Majority majority,
-      Gateway.Events gateway) {
+      NodeParts parts,
+      BiConsumer<NodeId, byte[]> send) {
     this.seat = seat;
     this.process = process;
-    this.environment = environment;
-    this.localShards = localShards;
-    this.majority = majority;
-    this.gateway = gateway;
+    this.send = send;
+    environment = parts.environment();
+    localShards = parts.localShards();
+    log = parts.log();
+    majority = parts.majority();
+    gateway = parts.gateway();
     host = Hosts.of(seat.roster).hostOf(seat.self);
     tick();
   }
@@ -69,11 +73,21 @@ final class GuestRuntime implements HostedCluster.Outbox {
               seat.roster, process, sessionCount++, environment, localShards, gateway, this);
     }
     session.advance();
+    followLog();
+  }
+
+  /** Another replica may have begun to lead its home shard's log. */
+  void followLog() {
+    if (session != null) {
+      Shard home = seat.roster.homeOf(seat.self);
+      session.follow(home.group().contains(seat.self) ? log.standIn(home.id()) : Optional.empty());
+    }
   }
 
   void receive(NodeId from, Envelope envelope, WireReader in) {
-    require(envelope == Envelope.HOSTING, "it is not for a node that owns no shard");
-    if (session != null && from.equals(host)) {
+    if (envelope == Envelope.FROM_STAND_IN && session != null) {
+      session.receiveFromStandIn(in);
+    } else if (envelope == Envelope.HOSTING && session != null && from.equals(host)) {
       session.receive(in);
       if (session.isEnded()) {
         endSession();
@@ -106,6 +120,16 @@ final class GuestRuntime implements HostedCluster.Outbox {
   @Override
   public void majorityHeardOf(long epoch) {
     majority.heardOf(epoch);
+  }
+
+  @Override
+  public long majorityEpoch() {
+    return majority.lastHeardOf();
+  }
+
+  @Override
+  public void sendToStandIn(NodeId node, Consumer<WireWriter> body) {
+    send.accept(node, seat.seal(Envelope.TO_STAND_IN, body));
   }
 
   @Override

@@ -180,6 +180,8 @@ final class OwnerRuntime implements Cluster {
         var _ = requests.vetted(ask);
         spread(ask, whole);
       }
+      // They were meant for the spare that it was.
+      case TO_STAND_IN, FROM_STAND_IN -> {}
       case MEMBERSHIP, TREE, LOG, CHECKPOINT, SHADOW, DISK_ROOM, ROLL_CALL ->
           throw new IllegalArgumentException("not for an owner:  " + envelope);
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.gateway.hosting.StandInHost;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Lists;
@@ -87,6 +88,7 @@ final class TermRuntime implements LocalShards.Listener {
   private Seat seat;
   private @Nullable OwnerRuntime owner;
   private @Nullable Spare spare;
+  private @Nullable StandInHost standIn;
 
   /** Those of a promoted spare. An owner that began the term gets no rows before it has sent. */
   private @Nullable Deliveries inherited;
@@ -151,6 +153,14 @@ final class TermRuntime implements LocalShards.Listener {
       owner = new OwnerRuntime(seat, parts, epochs, steps, this);
     } else {
       spare.sitAt(new FromSpare());
+      standIn =
+          new StandInHost(
+              first.id(),
+              seat.roster,
+              parts.log(),
+              localShards.catalogHistory(),
+              (guest, body) -> out.send(guest, Envelope.FROM_STAND_IN.seal(routing, body)));
+      epochs.serve(standIn);
     }
   }
 
@@ -180,7 +190,9 @@ final class TermRuntime implements LocalShards.Listener {
     }
     if (owner != null) {
       owner.adopt(next);
-    } else if (isPromoted) {
+    } else if (standIn != null) {
+      standIn.adopt(next.roster);
+    } else {
       owner = new OwnerRuntime(next, parts, epochs, steps, this);
     }
     if (seat.roster.requests() != next.roster.requests()) {
@@ -198,6 +210,7 @@ final class TermRuntime implements LocalShards.Listener {
             : epochs.promote(inheritance);
     if (silentThrough.isPresent()) {
       spare = null;
+      standIn = null;
       inherited = inheritance.deliveries();
       trees.promoted(localShards.finished(), silentThrough.getAsLong());
       observer.log(
@@ -228,8 +241,11 @@ final class TermRuntime implements LocalShards.Listener {
   void receive(NodeId from, Envelope envelope, WireReader in, byte[] whole) {
     if (envelope == Envelope.TREE) {
       trees.receive(from, in);
-    } else {
-      requireNonNull(owner).receive(from, envelope, in, whole);
+    } else if (envelope == Envelope.TO_STAND_IN && standIn != null) {
+      standIn.receive(from, in);
+      queueTurn();
+    } else if (owner != null) {
+      owner.receive(from, envelope, in, whole);
     }
   }
 

@@ -184,6 +184,17 @@ public final class InputLog {
     return storage.ballot(shard.number()).leaderIn(requireNonNull(placed.get(shard.number())));
   }
 
+  /** A replica other than the owner that leads a log or is taking it over, in one ballot. */
+  public record StandIn(NodeId node, long ballot) {}
+
+  /** Empty if the owner leads, or if this node does not keep the log. */
+  public Optional<StandIn> standIn(ShardId id) {
+    Shard shard = placed.get(id.number());
+    return shard == null || !roles.containsKey(id.number()) || leader(id).equals(shard.owner())
+        ? Optional.empty()
+        : Optional.of(new StandIn(leader(id), storage.ballot(id.number()).stamp()));
+  }
+
   /** Tells the replicas that run the shard not to take over yet, if this node is its leader. */
   public void sayBusy(ShardId shard) {
     if (roles.get(shard.number()) instanceof Leader leader) {

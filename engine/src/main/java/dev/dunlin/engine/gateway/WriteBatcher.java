@@ -1,5 +1,6 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -65,7 +66,7 @@ public final class WriteBatcher implements WriteRoute.Writers {
   /** The writes of each unanswered batch, by their tickets. */
   private final Map<Long, SequencedMap<Long, PendingWrite>> batches = new HashMap<>();
 
-  /** The batch that each write waits to hear of. */
+  /** The last batch that each write has gone in. */
   private final Map<PendingWrite, Long> sentIn = new HashMap<>();
 
   /** The unanswered batches with a write that has been given up. */
@@ -126,16 +127,24 @@ public final class WriteBatcher implements WriteRoute.Writers {
 
   /** Forgets a write, and says whether it had it. */
   boolean withdraw(PendingWrite write) {
+    if (!forget(write)) {
+      return false;
+    }
+    batches.forEach((batch, writes) -> {
+      if (writes.containsValue(write)) {
+        abandonedBatches.add(batch);
+      }
+    });
+    return true;
+  }
+
+  private boolean forget(PendingWrite write) {
     if (waiting.remove(write)) {
       waitingBytes -= write.bytes;
       tellArrivals();
       return true;
     }
-    Long batch = sentIn.remove(write);
-    if (batch != null && batches.containsKey(batch)) {
-      abandonedBatches.add(batch);
-    }
-    return batch != null;
+    return sentIn.remove(write) != null;
   }
 
   /**
@@ -195,21 +204,33 @@ public final class WriteBatcher implements WriteRoute.Writers {
 
   @Override
   public void cutOff(long batch) {
-    SequencedMap<Long, PendingWrite> writes = batches.remove(batch);
+    repeat(batch);
+    batches.remove(batch);
     abandonedBatches.remove(batch);
+  }
+
+  /** Has every write that waits for an answer go in another batch too. The first answer counts. */
+  public void repeatAll() {
+    batches.keySet().stream().sorted(Comparator.reverseOrder()).forEach(this::repeat);
+  }
+
+  private void repeat(long batch) {
+    SequencedMap<Long, PendingWrite> writes = batches.get(batch);
     Cluster cluster = context.cluster();
     if (writes == null || cluster == null) {
       return;
     }
-    for (PendingWrite write : List.copyOf(writes.reversed().values())) {
+    for (PendingWrite write : writes.reversed().values()) {
       if (sentIn.remove(write, batch)) {
         write.repeatOnRoute();
         waiting.addFirst(write);
         waitingBytes += write.bytes;
       }
     }
-    tellArrivals();
-    cluster.wantRound();
+    if (!waiting.isEmpty()) {
+      tellArrivals();
+      cluster.wantRound();
+    }
   }
 
   public int sizeOf(long batch) {
@@ -231,7 +252,7 @@ public final class WriteBatcher implements WriteRoute.Writers {
           .put(each.shard(), each.outcome());
     }
     writes.forEach((ticket, write) -> {
-      if (sentIn.remove(write, batch)) {
+      if (forget(write)) {
         write.isConfirmed = true;
         listener.answered(write, epoch, byTicket.getOrDefault(ticket, Map.of()));
       }

@@ -1,5 +1,12 @@
 package dev.dunlin.sim;
 
+import java.util.Optional;
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.engine.api.Database;
+import dev.dunlin.overlay.Runners;
+import dev.dunlin.core.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
@@ -80,7 +87,37 @@ class LatenessTest {
   })
   void aBystanderGetsItsResultsInTime(
       Victim victim, Harm harm, long medianMillisMax, long longestMillisMax) {
-    NodeProcess home = nodesThatAre(Victim.OWNER).getFirst().process().orElseThrow();
+    requireInTime(nodesThatAre(Victim.OWNER).getFirst(), victim, harm, medianMillisMax, longestMillisMax);
+  }
+
+  /**
+   * The first of the owner's two guests takes its log over. A close is overdue only once another
+   * shard has made its own, so another node must have a client too.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, PAUSES, 50, 130", "1, PAUSES, 50, 130", "0, FREEZE, 50, 130", "1, KILL, 50, 130"})
+  void soDoesOneWhoseHostIsTheVictim(
+      int guest, Harm harm, long medianMillisMax, long longestMillisMax) {
+    Roster roster = cluster.rosters().newest();
+    NodeId host = roster.memberAt(nodesThatAre(Victim.OWNER).getLast().address()).orElseThrow().id();
+    List<NodeId> spares = Runners.of(roster).sparesOf(host).stream().sorted().toList();
+    Database other = nodesThatAre(Victim.OWNER).getFirst().process().orElseThrow().database();
+    console.define(other, "CREATE TABLE other (id INT PRIMARY KEY)");
+    keepWriting(other, 1);
+    requireInTime(
+        cluster.machine(roster, spares.get(guest)), Victim.OWNER, harm, medianMillisMax, longestMillisMax);
+  }
+
+  private void keepWriting(Database database, int id) {
+    Relation.Table table = (Relation.Table) database.catalog().find("other").orElseThrow();
+    Mutation row = new Mutation.Put(new BatchBuilder(table.types(), 1).add(1, (long) id).build());
+    var _ = database.write(new Database.Write(Optional.empty(), table, row, false));
+    console.scheduler.after(20 * MILLI, () -> keepWriting(database, id + 1));
+  }
+
+  private void requireInTime(
+      Machine bystanders, Victim victim, Harm harm, long medianMillisMax, long longestMillisMax) {
+    NodeProcess home = bystanders.process().orElseThrow();
     Bystander.DEFINITIONS.forEach(sql -> console.define(home.database(), sql));
     Bystander bystander = new Bystander(console.scheduler, home.database());
     console.scheduler.runFor(PHASE_MICROS);

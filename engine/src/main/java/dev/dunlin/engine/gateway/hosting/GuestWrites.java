@@ -30,10 +30,8 @@ final class GuestWrites {
    * Keeps a batch for the next round, or says false. A write must be checked by definitions that
    * were current after it arrived. The guest's were, if the host has no others now.
    */
-  @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   boolean offer(ToHost.Writes writes, CatalogHistory history) {
-    Catalog now = history.epochCatalog().catalog();
-    if (!writes.isConfirmed() && catalogOf(writes, history).filter(then -> then == now).isEmpty()) {
+    if (!writes.isConfirmed() && !writes.isByCurrentCatalog(history)) {
       return false;
     }
     waiting.add(writes);
@@ -54,7 +52,7 @@ final class GuestWrites {
       waitingCount -= writes.writeCount();
       if (hasCurrentColumns(writes, history)) {
         rows.addAll(writes.rows());
-        bytes += writes.rows().stream().mapToLong(section -> RowBytes.of(section.rows())).sum();
+        bytes += writes.bytes();
         batchesByEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(writes.batch());
       } else {
         returned.accept(writes.batch());
@@ -69,7 +67,7 @@ final class GuestWrites {
   }
 
   private static boolean hasCurrentColumns(ToHost.Writes writes, CatalogHistory history) {
-    Optional<Catalog> then = catalogOf(writes, history);
+    Optional<Catalog> then = writes.catalogIn(history);
     return then.isPresent()
         && writes.rows().stream()
             .map(section -> RoutedRows.of(section).table())
@@ -78,9 +76,4 @@ final class GuestWrites {
                     .equals(RoutedRows.typesOf(table, history.epochCatalog().catalog())));
   }
 
-  private static Optional<Catalog> catalogOf(ToHost.Writes writes, CatalogHistory history) {
-    return writes.madeIn() > history.current()
-        ? Optional.empty()
-        : history.rulesAt(writes.madeIn()).map(EpochCatalog::catalog);
-  }
 }

@@ -1,5 +1,8 @@
 package dev.dunlin.engine.gateway.hosting;
 
+import dev.dunlin.core.NodeId;
+import java.util.Optional;
+import dev.dunlin.log.InputLog;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
@@ -50,6 +53,11 @@ public final class HostedCluster implements Cluster {
 
     /** The host has seen a barrier that shows this. */
     void majorityHeardOf(long epoch);
+
+    /** The last epoch of which that is known here. */
+    long majorityEpoch();
+
+    void sendToStandIn(NodeId node, Consumer<WireWriter> body);
   }
 
   /** The host needs its clock, and answers it even if the end of the session was lost. */
@@ -114,7 +122,7 @@ public final class HostedCluster implements Cluster {
             gateway.writers(),
             catalogHistory,
             Sizing.slackMillis(roster) / BATCHES_IN_SLACK,
-            this::send);
+            new FromBatches());
     send(new ToHost.Attach(process, catalogHistory.current()));
     reportProgress();
   }
@@ -138,6 +146,19 @@ public final class HostedCluster implements Cluster {
       unreportedBytes += in.remaining();
       link.receive(in);
       advance();
+    }
+  }
+
+  /** Takes who leads the host's log now, if that is not the host. */
+  public void follow(Optional<InputLog.StandIn> standIn) {
+    batches.follow(standIn);
+  }
+
+  /** Takes the answer of a {@link StandInHost}. */
+  public void receiveFromStandIn(WireReader in) {
+    if (in.readLong() == link.session && ToGuest.read(in) instanceof ToGuest.Answered answered) {
+      batches.answeredByStandIn(answered);
+      gateway.decided(catalogHistory);
     }
   }
 
@@ -415,5 +436,22 @@ public final class HostedCluster implements Cluster {
   @Override
   public void log(Command.ControlRecord controlRecord) {
     send(new ToHost.Log(controlRecord));
+  }
+
+  private final class FromBatches implements BatchSender.Outbox {
+    @Override
+    public void sendToHost(ToHost.Writes writes) {
+      send(writes);
+    }
+
+    @Override
+    public void sendTo(InputLog.StandIn standIn, ToHost.Writes writes) {
+      out.sendToStandIn(standIn.node(), StandInHost.offer(link.session, standIn.ballot(), writes));
+    }
+
+    @Override
+    public boolean hasMajorityHeardOf(long epoch) {
+      return out.majorityEpoch() >= epoch;
+    }
   }
 }

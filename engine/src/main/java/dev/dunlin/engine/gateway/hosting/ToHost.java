@@ -1,5 +1,10 @@
 package dev.dunlin.engine.gateway.hosting;
 
+import java.util.Optional;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
@@ -39,7 +44,23 @@ sealed interface ToHost {
    * @param isConfirmed whether that catalog is known to be from after their arrival
    */
   record Writes(long batch, long madeIn, boolean isConfirmed, int writeCount, List<Section> rows)
-      implements ToHost {}
+      implements ToHost {
+    long bytes() {
+      return rows.stream().mapToLong(section -> RowBytes.of(section.rows())).sum();
+    }
+
+    /** The catalog that has checked them, if this node has it. */
+    Optional<Catalog> catalogIn(CatalogHistory history) {
+      return madeIn > history.current()
+          ? Optional.empty()
+          : history.rulesAt(madeIn).map(EpochCatalog::catalog);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
+    boolean isByCurrentCatalog(CatalogHistory history) {
+      return catalogIn(history).filter(then -> then == history.epochCatalog().catalog()).isPresent();
+    }
+  }
 
   record Request(ShardId shard, Message message) implements ToHost {}
 

@@ -151,7 +151,7 @@ public final class Epochs {
     return new Closer(writeRoute, gateways, ring, localShards, log, pace, resourcePressure, expiry);
   }
 
-  /** It begins to serve gateways, as an owner. */
+  /** It begins to serve gateways, as a spare or as an owner. */
   public void serve(Gateways next) {
     gateways = next;
     writeRoute.serve(next);
@@ -602,7 +602,10 @@ public final class Epochs {
     if (localShard.equals(localShards.running().getFirst())) {
       catalogHistory.digestAt(epoch).ifPresent(digest -> part.add(Barrier.digest(digest)));
       diskFull.followersShortages().forEach(bits -> part.add(Barrier.state(storedCut, bits)));
-      part.add(Barrier.clock(calendar.instant()));
+      // A spare's host may report its clock too, and none may count twice.
+      if (spare == null) {
+        part.add(Barrier.clock(calendar.instant()));
+      }
       gateways.guestClocksAt(epoch).forEach(clock -> part.add(Barrier.clock(clock)));
 
       closer.horizons.report(epoch, expiry.time(), expiry.hasRoom()).ifPresent(part::add);

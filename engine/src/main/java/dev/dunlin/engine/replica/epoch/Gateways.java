@@ -7,11 +7,11 @@ import java.util.List;
 
 /** The gateways that take part in the epochs through this node: its own, and its guests'. */
 public interface Gateways {
-  /** Those of a spare, whose own gateway is a guest. */
+  /** Those of a node that has yet to serve any. */
   Gateways NONE = new NoGateways();
 
   /** See {@link WriteRoute.Writers#admitArrivals}. */
-  void admitArrivals();
+  default void admitArrivals() {}
 
   /** How many writes wait for the {@link WriteRoute}. */
   int waitingCount();
@@ -30,11 +30,17 @@ public interface Gateways {
   /** A takeover has cut off some of the writes that were taken for an epoch, which has closed. */
   void cutOff(long epoch);
 
-  int guestCount();
+  default int guestCount() {
+ return 0;
+ }
 
   /** How many guests have said that they have this epoch's barrier. */
-  int guestsPast(long epoch);
+  default int guestsPast(long epoch) {
+ return 0;
+ }
 
   /** The clocks of the guests that have read theirs lately enough for this epoch's barrier. */
-  List<Instant> guestClocksAt(long epoch);
+  default List<Instant> guestClocksAt(long epoch) {
+ return List.of();
+ }
 }

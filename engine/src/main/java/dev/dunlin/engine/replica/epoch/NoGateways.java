@@ -2,14 +2,10 @@ package dev.dunlin.engine.replica.epoch;
 
 import dev.dunlin.core.Section;
 import dev.dunlin.plan.Catalog;
-import java.time.Instant;
 import java.util.List;
 
 /** See {@link Gateways#NONE}. */
 final class NoGateways implements Gateways {
-  @Override
-  public void admitArrivals() {}
-
   @Override
   public int waitingCount() {
     return 0;
@@ -26,18 +22,4 @@ final class NoGateways implements Gateways {
   @Override
   public void cutOff(long epoch) {}
 
-  @Override
-  public int guestCount() {
-    return 0;
-  }
-
-  @Override
-  public int guestsPast(long epoch) {
-    return 0;
-  }
-
-  @Override
-  public List<Instant> guestClocksAt(long epoch) {
-    return List.of();
-  }
 }
