@@ -204,16 +204,22 @@ def main() -> int:
         "a trim after one checkpoint",
     )
     proof_shortcuts = ("the epoch's barrier is enough", "guests count unheard", "guests count by earlier progress")
-    models: list[tuple[str, list[Hashable], Callable[[Hashable, str], Steps], tuple[str, ...]]] = [
-        ("forwarding", [Route()], route_steps, route_shortcuts),
-        ("majority", [Proof(0), Proof(1)], proof_steps, proof_shortcuts),
-    ]
+    return report(
+        [
+            ("forwarding", [Route()], route_steps, route_shortcuts),
+            ("majority", [Proof(0), Proof(1)], proof_steps, proof_shortcuts),
+        ]
+    )
+
+
+def report(models: list[tuple[str, list[Hashable], Callable[[Hashable, str], Steps], tuple[str, ...]]]) -> int:
+    """Gives 0 if each model is safe by its rules, and broken by each of its shortcuts."""
     surprises = 0
     for name, starts, steps, shortcuts in models:
         for shortcut in ("", *shortcuts):
-            is_safe, report = search(starts, steps, shortcut)
+            is_safe, found = search(starts, steps, shortcut)
             is_expected = is_safe == (not shortcut)
-            print(f"{'' if is_expected else 'UNEXPECTED '}{name}, {shortcut or 'by the rules'}: {report}", flush=True)
+            print(f"{'' if is_expected else 'UNEXPECTED '}{name}, {shortcut or 'by the rules'}: {found}", flush=True)
             surprises += not is_expected
     return 1 if surprises else 0
 

@@ -1,9 +1,5 @@
 package dev.dunlin.engine;
 
-import java.util.function.BiConsumer;
-import dev.dunlin.overlay.Shard;
-import java.util.Optional;
-import dev.dunlin.log.InputLog;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -12,9 +8,13 @@ import dev.dunlin.engine.gateway.Cluster;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.gateway.hosting.HostedCluster;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Hosts;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -39,11 +39,7 @@ final class GuestRuntime implements HostedCluster.Outbox {
   private @Nullable HostedCluster session;
   private int sessionCount;
 
-  GuestRuntime(
-      Seat seat,
-      long process,
-      NodeParts parts,
-      BiConsumer<NodeId, byte[]> send) {
+  GuestRuntime(Seat seat, long process, NodeParts parts, BiConsumer<NodeId, byte[]> send) {
     this.seat = seat;
     this.process = process;
     this.send = send;

@@ -1,8 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.gateway.hosting.StandInHost;
-import static java.util.Objects.requireNonNull;
-
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -13,6 +10,7 @@ import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.gateway.hosting.Host;
+import dev.dunlin.engine.gateway.hosting.StandInHost;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.engine.machine.protocol.Routes;

@@ -16,7 +16,17 @@ public enum TrafficClass {
   public static TrafficClass of(byte[] message) {
     return switch (Envelope.of(message)) {
       case MEMBERSHIP -> CONTROL;
-      case LOG, TREE, ROUTED, BROADCAST, SHADOW, DISK_ROOM, ROLL_CALL, HOSTING, TO_STAND_IN, FROM_STAND_IN -> DATA;
+      case LOG,
+          TREE,
+          ROUTED,
+          BROADCAST,
+          SHADOW,
+          DISK_ROOM,
+          ROLL_CALL,
+          HOSTING,
+          TO_STAND_IN,
+          FROM_STAND_IN ->
+          DATA;
       case CHECKPOINT -> BULK;
     };
   }

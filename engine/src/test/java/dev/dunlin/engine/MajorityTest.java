@@ -2,6 +2,7 @@ package dev.dunlin.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Facts;
 import dev.dunlin.overlay.Founding;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class MajorityTest {
+class MajorityTest implements Loop {
   @Test
   void theBarrierDoesNotSpeakForFollowersThatCommitsCanDoWithout() {
     Roster narrow = founding(18);
@@ -54,6 +55,33 @@ class MajorityTest {
             .mapToObj(index -> new NodeId(19 * index))
             .collect(Collectors.toSet());
     assertThat(Majority.fewestBehindBarrier(next(roster, killed))).isGreaterThan(nodes / 2);
+  }
+
+  @Test
+  void anOwnerForWhichASpareHasSpokenDoesNotCount() {
+    Roster roster = settled(founding(120));
+    Majority majority = new Majority(new RollCall(this, 1, () -> null));
+    majority.adopt(roster);
+    int toSpare = Majority.fewestBehindBarrier(roster) - 61;
+
+    majority.tookBarrier(7, toSpare);
+    majority.tookBarrier(8, toSpare + 1);
+    assertThat(majority.lastHeardOf()).isEqualTo(7);
+  }
+
+  @Override
+  public long nowMillis() {
+    return 0;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    throw new AssertionError("no roll is called");
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable task) {
+    execute(task);
   }
 
   private static Roster founding(int nodes) {

@@ -1,6 +1,5 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -18,6 +17,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

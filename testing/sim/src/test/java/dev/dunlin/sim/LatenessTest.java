@@ -1,18 +1,17 @@
 package dev.dunlin.sim;
 
-import java.util.Optional;
-import dev.dunlin.core.BatchBuilder;
-import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.engine.api.Database;
-import dev.dunlin.overlay.Runners;
-import dev.dunlin.core.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Runners;
+import dev.dunlin.plan.Mutation;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.Invariant;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
@@ -20,6 +19,7 @@ import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -87,7 +87,8 @@ class LatenessTest {
   })
   void aBystanderGetsItsResultsInTime(
       Victim victim, Harm harm, long medianMillisMax, long longestMillisMax) {
-    requireInTime(nodesThatAre(Victim.OWNER).getFirst(), victim, harm, medianMillisMax, longestMillisMax);
+    requireInTime(
+        nodesThatAre(Victim.OWNER).getFirst(), victim, harm, medianMillisMax, longestMillisMax);
   }
 
   /**
@@ -99,13 +100,18 @@ class LatenessTest {
   void soDoesOneWhoseHostIsTheVictim(
       int guest, Harm harm, long medianMillisMax, long longestMillisMax) {
     Roster roster = cluster.rosters().newest();
-    NodeId host = roster.memberAt(nodesThatAre(Victim.OWNER).getLast().address()).orElseThrow().id();
+    NodeId host =
+        roster.memberAt(nodesThatAre(Victim.OWNER).getLast().address()).orElseThrow().id();
     List<NodeId> spares = Runners.of(roster).sparesOf(host).stream().sorted().toList();
     Database other = nodesThatAre(Victim.OWNER).getFirst().process().orElseThrow().database();
     console.define(other, "CREATE TABLE other (id INT PRIMARY KEY)");
     keepWriting(other, 1);
     requireInTime(
-        cluster.machine(roster, spares.get(guest)), Victim.OWNER, harm, medianMillisMax, longestMillisMax);
+        cluster.machine(roster, spares.get(guest)),
+        Victim.OWNER,
+        harm,
+        medianMillisMax,
+        longestMillisMax);
   }
 
   private void keepWriting(Database database, int id) {

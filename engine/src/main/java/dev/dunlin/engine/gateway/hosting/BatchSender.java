@@ -1,15 +1,15 @@
 package dev.dunlin.engine.gateway.hosting;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.HashMap;
-import dev.dunlin.log.InputLog;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.Section;
 import dev.dunlin.engine.gateway.WriteBatcher;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
+import dev.dunlin.log.InputLog;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /**
@@ -38,7 +38,6 @@ final class BatchSender {
   private final CatalogHistory catalogHistory;
   private final Outbox out;
   private final long pauseMillis;
-
 
   /** The batches that stand-ins have yet to answer, and the epoch at which each is given up. */
   private final Map<Long, Long> withStandIns = new HashMap<>();
@@ -112,7 +111,9 @@ final class BatchSender {
       batcher.repeatAll();
     }
     List<Long> overdue =
-        withStandIns.keySet().stream().filter(batch -> withStandIns.getOrDefault(batch, NEVER) < current).toList();
+        withStandIns.keySet().stream()
+            .filter(batch -> withStandIns.getOrDefault(batch, NEVER) < current)
+            .toList();
     withStandIns.keySet().removeAll(overdue);
     overdue.forEach(this::cutOff);
   }

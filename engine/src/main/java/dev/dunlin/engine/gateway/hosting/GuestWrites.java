@@ -1,9 +1,7 @@
 package dev.dunlin.engine.gateway.hosting;
 
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
-import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.RoutedRows;
 import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.plan.Catalog;
@@ -75,5 +73,4 @@ final class GuestWrites {
                 RoutedRows.typesOf(table, then.get())
                     .equals(RoutedRows.typesOf(table, history.epochCatalog().catalog())));
   }
-
 }

@@ -1,10 +1,8 @@
 package dev.dunlin.engine.gateway.hosting;
 
-import dev.dunlin.core.NodeId;
-import java.util.Optional;
-import dev.dunlin.log.InputLog;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
@@ -22,8 +20,10 @@ import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.engine.replica.resident.LocalShards;
+import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Roster;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

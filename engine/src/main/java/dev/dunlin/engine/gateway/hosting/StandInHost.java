@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway.hosting;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -12,7 +13,6 @@ import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.core.Section;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -120,6 +120,7 @@ public final class StandInHost implements Gateways {
   private void dropOutdated() {
     waiting.removeIf(offer ->
         log.standIn(shard).filter(now -> now.ballot() == offer.ballot()).isEmpty()
-            || departures.hasLeft(offer.batch().guest(), HostLink.rosterOf(offer.batch().session())));
+            || departures.hasLeft(
+                offer.batch().guest(), HostLink.rosterOf(offer.batch().session())));
   }
 }

@@ -1,21 +1,21 @@
 package dev.dunlin.engine.gateway.hosting;
 
-import java.util.Optional;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.engine.machine.catalog.EpochCatalog;
-import dev.dunlin.engine.machine.catalog.CatalogHistory;
-import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchCodec;
 import dev.dunlin.core.MalformedException;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.tree.SectionCodec;
 import java.util.List;
+import java.util.Optional;
 
 /** What a guest says to its host. */
 sealed interface ToHost {
@@ -58,7 +58,9 @@ sealed interface ToHost {
 
     @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
     boolean isByCurrentCatalog(CatalogHistory history) {
-      return catalogIn(history).filter(then -> then == history.epochCatalog().catalog()).isPresent();
+      return catalogIn(history)
+          .filter(then -> then == history.epochCatalog().catalog())
+          .isPresent();
     }
   }
 

@@ -31,16 +31,16 @@ public interface Gateways {
   void cutOff(long epoch);
 
   default int guestCount() {
- return 0;
- }
+    return 0;
+  }
 
   /** How many guests have said that they have this epoch's barrier. */
   default int guestsPast(long epoch) {
- return 0;
- }
+    return 0;
+  }
 
   /** The clocks of the guests that have read theirs lately enough for this epoch's barrier. */
   default List<Instant> guestClocksAt(long epoch) {
- return List.of();
- }
+    return List.of();
+  }
 }

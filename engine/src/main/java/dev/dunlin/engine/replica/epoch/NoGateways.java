@@ -21,5 +21,4 @@ final class NoGateways implements Gateways {
 
   @Override
   public void cutOff(long epoch) {}
-
 }
