@@ -85,7 +85,7 @@ public final class Epochs {
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
   private final List<LogTail> tails = new ArrayList<>();
   private final NavigableMap<Long, Barrier> earlyBarriers = new TreeMap<>();
-  private Gateways gateways = Gateways.NONE;
+  private Gateways gateways = new NoGateways();
   private Closer closer;
 
   /** Null on an owner. */

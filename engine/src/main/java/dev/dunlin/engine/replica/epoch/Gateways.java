@@ -7,9 +7,6 @@ import java.util.List;
 
 /** The gateways that take part in the epochs through this node: its own, and its guests'. */
 public interface Gateways {
-  /** Those of a node that has yet to serve any. */
-  Gateways NONE = new NoGateways();
-
   /** See {@link WriteRoute.Writers#admitArrivals}. */
   default void admitArrivals() {}
 

@@ -4,7 +4,7 @@ import dev.dunlin.core.Section;
 import dev.dunlin.plan.Catalog;
 import java.util.List;
 
-/** See {@link Gateways#NONE}. */
+/** Those of a node that has yet to serve any. */
 final class NoGateways implements Gateways {
   @Override
   public int waitingCount() {

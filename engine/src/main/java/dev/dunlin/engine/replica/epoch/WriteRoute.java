@@ -117,7 +117,7 @@ public final class WriteRoute {
 
   private final Readiness readiness;
   private final long guestWaitMillis;
-  private Gateways gateways = Gateways.NONE;
+  private Gateways gateways = new NoGateways();
   private final Map<ShardEpoch, Answer> answers = new LinkedHashMap<>();
   private final Set<ShardEpoch> declinedWhole = new HashSet<>();
   private final NavigableSet<Long> unanswered = new TreeSet<>();
