@@ -276,7 +276,8 @@ public final class Engine {
         nowMillis,
         nowMillis - health.awakeMillis(),
         gateway.versionWaits().ownMillis(),
-        resourcePressure.areMostShortOfCpu());
+        resourcePressure.areMostShortOfCpu(),
+        localShards.catalogHistory().epochCatalog().catalog().relations().size());
   }
 
   private void synced(long millis) {

@@ -25,6 +25,9 @@ public final class Starvation {
   /** A new node's or owner's event loop is busy until its code is compiled. */
   private static final long SETTLING_MILLIS = 20_000;
 
+  /** More new ones in a window begin that time again. */
+  private static final int FEW_RELATIONS = 5;
+
   private static final long FIRST_MARK_MILLIS = 120_000;
   private static final int MARK_GROWTH = 4;
   private static final long MARK_MILLIS_MAX = 3_600_000;
@@ -39,8 +42,14 @@ public final class Starvation {
    * @param blamedMillis of its steps that were the longest of their versions
    * @param areMostShort whether most shards are short of CPU now. Some node is always the last, and
    *     its shard would be no better off elsewhere
+   * @param relationCount while it grows quickly, every event loop is busy with planning
    */
-  public record Reading(long nowMillis, long lostMillis, long blamedMillis, boolean areMostShort) {}
+  public record Reading(
+      long nowMillis,
+      long lostMillis,
+      long blamedMillis,
+      boolean areMostShort,
+      int relationCount) {}
 
   private Reading last;
   private double lostPart;
@@ -66,7 +75,7 @@ public final class Starvation {
   public boolean judge(Reading reading, boolean isOwner, NodeId self, List<Member> members) {
     long now = reading.nowMillis();
     long length = now - last.nowMillis();
-    if (isOwner && !wasOwner) {
+    if ((isOwner && !wasOwner) || reading.relationCount() > last.relationCount() + FEW_RELATIONS) {
       settlesSinceMillis = last.nowMillis();
       blamedPart = 0;
     }

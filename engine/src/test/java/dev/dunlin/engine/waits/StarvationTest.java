@@ -11,11 +11,12 @@ import org.junit.jupiter.api.Test;
 class StarvationTest {
   private static final int NOBODY = -1;
 
-  private Starvation.Reading reading = new Starvation.Reading(0, 0, 0, false);
+  private Starvation.Reading reading = new Starvation.Reading(0, 0, 0, false, 0);
   private final Starvation node = new Starvation(reading);
   private List<Member> members = members(4, NOBODY);
   private boolean isOwner = true;
   private boolean areMostShort;
+  private int newRelationCount;
 
   @Test
   void lastingBlameMarksItForLongerEachTime() {
@@ -39,6 +40,12 @@ class StarvationTest {
   void theLastOfManyBusyNodesIsNotMarked() {
     areMostShort = true;
     assertThat(run(100, 600, 700)).isFalse();
+  }
+
+  @Test
+  void theLastToPlanManyNewViewsIsNotMarked() {
+    newRelationCount = 50;
+    assertThat(run(60, 600, 700)).isFalse();
   }
 
   @Test
@@ -69,7 +76,8 @@ class StarvationTest {
               reading.nowMillis() + 1_000,
               reading.lostMillis() + lostMillis,
               reading.blamedMillis() + blamedMillis,
-              areMostShort);
+              areMostShort,
+              reading.relationCount() + newRelationCount);
       isMarked = node.judge(reading, isOwner, new NodeId(0), members);
     }
     return isMarked;

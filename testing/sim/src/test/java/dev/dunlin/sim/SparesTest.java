@@ -173,6 +173,14 @@ class SparesTest {
   }
 
   @Test
+  void everyShardKeepsOneSpareWhileAllMachinesAreCrowded() {
+    cluster.machines().forEach(machine -> machine.setLoad(0.87));
+    console.scheduler.runFor(40 * SECOND);
+    assertThat(runningSpares()).hasSize(4);
+    assertThat(List.of(standby, third)).anyMatch(runningSpares()::contains);
+  }
+
+  @Test
   void oneCrowdedMachineLengthensNoEpochButManyDo() {
     long usual = versionsInASecond();
     owner.machine().setLoad(0.95);

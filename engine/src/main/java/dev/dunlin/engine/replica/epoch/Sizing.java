@@ -14,12 +14,12 @@ public final class Sizing {
   private static final double MILLIS_FOR_EACH_DOUBLING = 25;
 
   /** Of the slack. With spares an epoch is that much shorter, since few have to wait for a node. */
-  private static final double SLACK_PART_WITH_SPARES = 0.6;
+  private static final double SLACK_PART_WITH_SPARES = 0.4;
 
   private static final int UNFINISHED_MAX = 3;
 
   /** There several short epochs are always on their way through the hops. */
-  private static final int UNFINISHED_MAX_WITH_SPARES = 6;
+  private static final int UNFINISHED_MAX_WITH_SPARES = 7;
 
   private static final long HEDGE_MILLIS_MIN = 4;
   private static final int HEDGES_IN_SLACK = 20;

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.replica.shadow;
 
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
@@ -9,19 +10,25 @@ import java.util.random.RandomGenerator;
  * checkpoints. A spare costs as much CPU as an owner, and must not take that from the owners on its
  * machine, or from its own event loop, which follows the log. It affects only speed.
  *
+ * <p>A shard with no running spare has nobody to hide its owner, and its owner's death stops all
+ * results for seconds. So a shard's last spare bears far more than the first that rests.
+ *
  * <p>All nodes of a machine see the same load. Each waits a random time before it acts on that, so
  * they stop and start one by one, and as many run as the machine has room for.
  */
 final class Rests {
   /**
-   * Of the machine, with what its host takes. Epochs grow and builds slow down at a lower load of
-   * the median machine, so a cluster that is busy all over tries those first. It is high, since a
-   * spare that rests can take nothing over.
+   * What a spare bears. Loads are parts of the machine, with what its host takes. Epochs grow and
+   * builds slow down at a far lower load, so a cluster that is busy all over tries those first.
+   *
+   * @param crowdedLoad above this it rests
+   * @param roomyLoad below this it starts again. It then needs more CPU, since its caches are cold
+   * @param lateMillis it rests if all ticks of its event loop have been late for so long
    */
-  private static final double CROWDED_PART = 0.85;
+  private record Limits(double crowdedLoad, double roomyLoad, long lateMillis) {}
 
-  /** A spare that starts needs more CPU than one that runs, since its caches are cold. */
-  private static final double ROOMY_PART = 0.75;
+  private static final Limits OF_EITHER = new Limits(0.85, 0.75, 1_000);
+  private static final Limits OF_LAST = new Limits(0.94, 0.88, 10_000);
 
   private static final long SAMPLE_MILLIS = 1_000;
 
@@ -37,24 +44,15 @@ final class Rests {
   /** Spares return within so many samples. */
   private static final int RETURN_SAMPLES = 10;
 
-  /** An event loop that runs under this part of its ticks is starved, as on a busy host. */
-  private static final double TICKS_PART_MIN = 0.8;
-
-  /** One pause spoils two samples at most. */
-  private static final int STARVED_SAMPLES = 3;
-
-  /**
-   * So many late ticks in a row show that sooner, if they span a sample. Nobody waits for this
-   * node, so a loop that falls behind gets ever longer ticks, and ever fewer samples.
-   */
-  private static final int LATE_TICKS = 3;
+  /** One pause makes one tick late. A loop that falls behind gets ever longer ones. */
+  private static final int LATE_TICKS_MIN = 3;
 
   private static final double LATE_FACTOR = 1.5;
 
   /** Each rest is twice as long as the last, between these bounds. */
   private static final long REST_MILLIS_MIN = 15_000;
 
-  private static final long REST_MILLIS_MAX = 600_000;
+  private static final long REST_MILLIS_MAX = 120_000;
 
   /** A spare that has run for so long was not the cause of the next shortage. */
   private static final long RUN_LONG_MILLIS = 60_000;
@@ -62,21 +60,21 @@ final class Rests {
   /**
    * How things stand with the spare's shard.
    *
+   * @param isLast whether no other spare runs it
    * @param isAhead whether the spare has just been well ahead of its owner. It then hides that, and
    *     is worth more than its CPU
    * @param isBuilding whether some view is being built
    */
-  record Standing(boolean isStandby, boolean isAhead, boolean isBuilding) {}
+  record Standing(boolean isStandby, boolean isLast, boolean isAhead, boolean isBuilding) {}
 
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
   private final long tickMillis;
+  private final Consumer<String> log;
   private OptionalLong sampledAtMillis = OptionalLong.empty();
-  private int ticks;
-  private int starvedSamples;
+  private OptionalLong tickedAtMillis = OptionalLong.empty();
   private int lateTicks;
   private long onTimeAtMillis;
-  private OptionalLong tickedAtMillis = OptionalLong.empty();
 
   /** How many samples in a row have called for a change, and the random wait for that one. */
   private int streak;
@@ -87,10 +85,11 @@ final class Rests {
   private boolean isResting;
   private boolean wasAhead;
 
-  Rests(DoubleSupplier machineLoad, RandomGenerator random, long tickMillis) {
+  Rests(DoubleSupplier machineLoad, RandomGenerator random, long tickMillis, Consumer<String> log) {
     this.tickMillis = tickMillis;
     this.machineLoad = machineLoad;
     this.random = random;
+    this.log = log;
   }
 
   boolean isResting() {
@@ -100,25 +99,29 @@ final class Rests {
   /** Call at each tick, on a node that has a shard to run as a spare. */
   void review(Standing standing, long nowMillis) {
     wasAhead |= standing.isAhead();
+    Limits limits = standing.isLast() ? OF_LAST : OF_EITHER;
     boolean isLate =
         nowMillis - tickedAtMillis.orElse(nowMillis) > LATE_FACTOR * (double) tickMillis;
     lateTicks = isLate ? lateTicks + 1 : 0;
     onTimeAtMillis = isLate ? onTimeAtMillis : nowMillis;
     tickedAtMillis = OptionalLong.of(nowMillis);
-    long millis = nowMillis - sampledAtMillis.orElse(nowMillis);
-    ticks++;
-    if (sampledAtMillis.isPresent() && millis < SAMPLE_MILLIS) {
-      return;
+    if (lateTicks >= LATE_TICKS_MIN && nowMillis - onTimeAtMillis >= limits.lateMillis()) {
+      begin("its event loop keeps being late", nowMillis);
     }
-    boolean isStarved = ticks * tickMillis < TICKS_PART_MIN * (double) millis;
-    starvedSamples = isStarved ? starvedSamples + 1 : 0;
-    sampledAtMillis = OptionalLong.of(nowMillis);
-    ticks = 0;
+    if (sampledAtMillis.isEmpty() || nowMillis - sampledAtMillis.getAsLong() >= SAMPLE_MILLIS) {
+      sampledAtMillis = OptionalLong.of(nowMillis);
+      sample(standing, limits, nowMillis);
+    }
+  }
+
+  private void sample(Standing standing, Limits limits, long nowMillis) {
     double load = machineLoad.getAsDouble();
     boolean callsForChange =
         isResting
-            ? load < ROOMY_PART && !isStarved && nowMillis - changedAtMillis >= restMillis
-            : load > CROWDED_PART && !wasAhead;
+            ? load < limits.roomyLoad()
+                && lateTicks < LATE_TICKS_MIN
+                && nowMillis - changedAtMillis >= restMillis
+            : load > limits.crowdedLoad() && !wasAhead;
     wasAhead = false;
     streak = callsForChange ? streak + 1 : 0;
     if (streak == 1) {
@@ -129,17 +132,17 @@ final class Rests {
             * (standing.isStandby() ? 2 : 1)
             * (standing.isBuilding() ? BUILDING_FACTOR : 1);
     if (isResting && streak > randomSamples) {
+      log.accept("it runs its shard as a spare again");
       change(nowMillis);
-    } else if (starvedSamples >= STARVED_SAMPLES
-        || (lateTicks >= LATE_TICKS && nowMillis - onTimeAtMillis >= SAMPLE_MILLIS)
-        || streak >= randomSamples + patience) {
-      begin(nowMillis);
+    } else if (streak >= randomSamples + patience) {
+      begin("its machine is %d%% busy".formatted(Math.round(100 * load)), nowMillis);
     }
   }
 
   /** The spare is to rest now. One that has long run well starts again with the shortest rest. */
-  void begin(long nowMillis) {
+  void begin(String why, long nowMillis) {
     if (!isResting) {
+      log.accept("it only keeps its shard warm for a while, because " + why);
       boolean hasRunLong = nowMillis - changedAtMillis > RUN_LONG_MILLIS;
       restMillis = Math.clamp(hasRunLong ? 0 : 2 * restMillis, REST_MILLIS_MIN, REST_MILLIS_MAX);
       change(nowMillis);

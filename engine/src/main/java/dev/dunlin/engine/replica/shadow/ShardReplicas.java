@@ -69,6 +69,7 @@ public final class ShardReplicas {
   private volatile @Nullable Placed placed;
   private volatile OptionalLong spareLagMillis = OptionalLong.empty();
   private boolean advanceQueued;
+  private boolean hasRoomToOpen = true;
 
   /** Present while the senders have been told that its spare rests. */
   private OptionalLong restRepeatAtMillis = OptionalLong.empty();
@@ -82,7 +83,12 @@ public final class ShardReplicas {
     this.out = out;
     mirrors = new Mirrors(environment, localShards, this::prepare);
     spares = new Spares(this::prepare, environment);
-    rests = new Rests(environment.machineLoad(), environment.random(), tickMillis);
+    rests =
+        new Rests(
+            environment.machineLoad(),
+            environment.random(),
+            tickMillis,
+            environment.observer()::log);
     switchPace = new SwitchPace(environment.eventLoop());
     localShards.watch(new FromOwned(), this::queueAdvance);
   }
@@ -273,6 +279,7 @@ public final class ShardReplicas {
   }
 
   private void tick(Placed now) {
+    hasRoomToOpen = localShards.copiesRecentBytes() <= environment.memory().recentBytesMax() / 2;
     boolean wasResting = rests.isResting();
     now.spare()
         .ifPresent(
@@ -283,17 +290,11 @@ public final class ShardReplicas {
       if (one.replica().backlogBytes() > environment.memory().recentBytesMax() / running.size()) {
         one.replica().startOver("it is too far behind");
         if (one.replica().source.equals(ownSteps)) {
-          rests.begin(environment.eventLoop().nowMillis());
+          rests.begin("it cannot keep up", environment.eventLoop().nowMillis());
         }
       }
     }
     if (rests.isResting() != wasResting) {
-      environment
-          .observer()
-          .log(
-              wasResting
-                  ? "it runs its shard as a spare again"
-                  : "it is short of CPU, and only keeps its shard warm for a while");
       arrange(now);
       out.spareChanged();
     }
@@ -304,6 +305,8 @@ public final class ShardReplicas {
     Running one = running.get(spare.id());
     return new Rests.Standing(
         spare.standby().equals(Optional.of(now.self())),
+        spare.group().stream()
+            .noneMatch(node -> !node.equals(now.self()) && spares.isRunning(spare.id(), node)),
         one != null && one.replica().isAhead(),
         !localShards.catalogHistory().epochCatalog().building().isEmpty());
   }
@@ -376,10 +379,10 @@ public final class ShardReplicas {
       return;
     }
     long openingsLeft =
-        localShards.copiesRecentBytes() > environment.memory().recentBytesMax() / 2
-            ? 0
-            : catchUpsMax()
-                - running.values().stream().filter(one -> one.replica().isCatchingUp()).count();
+        hasRoomToOpen
+            ? catchUpsMax()
+                - running.values().stream().filter(one -> one.replica().isCatchingUp()).count()
+            : 0;
     for (Running one : running.values()) {
       if (givesWay(one) && !localShards.owned().isEmpty()) {
         // This node's own shards need the cores.
