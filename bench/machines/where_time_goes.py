@@ -42,7 +42,7 @@ def percentile(values: list[float], share: float) -> float:
 
 
 def whole_epochs(machines: dict[str, Machine]) -> Times:
-    """Leaves out the epochs that began before the last machine's span, or ended after the first one's."""
+    """Leaves out the epochs at the ends of the machines' spans. A node may own its shard for only part of one."""
     times: Times = defaultdict(lambda: defaultdict(dict))
     firsts, lasts = [], []
     for node, machine in machines.items():
@@ -52,7 +52,7 @@ def whole_epochs(machines: dict[str, Machine]) -> Times:
         if steps:
             firsts.append(max(epoch for _, epoch, _, _ in steps[:20]))
             lasts.append(min(epoch for _, epoch, _, _ in steps[-20:]))
-    return {epoch: times[epoch] for epoch in range(max(firsts) + 1, min(lasts))}
+    return {epoch: times[epoch] for epoch in range(int(median(firsts)) + 3, int(median(lasts)) - 2)}
 
 
 def begin(steps: dict[str, dict[str, float]]) -> float:
