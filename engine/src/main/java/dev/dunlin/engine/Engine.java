@@ -498,7 +498,7 @@ public final class Engine {
     } else if (next.roster.isReadable()
         && next.roster.isServing(next.self)
         && next.ring.ownedBy(next.self).isEmpty()) {
-      guest = new GuestRuntime(next, process, parts, this::sendToMember);
+      guest = new GuestRuntime(next, process, parts, new FromGuest());
     }
     pauseForCatchUp();
     checkpointThread.adopt(next);
@@ -528,15 +528,6 @@ public final class Engine {
     if (run != null) {
       localShards.reportTo(run);
       run.queueTurn();
-    }
-  }
-
-  /** It may be this node. A message for one that is not up is dropped. */
-  private void sendToMember(NodeId to, byte[] message) {
-    if (seat != null && to.equals(seat.self)) {
-      environment.eventLoop().execute(() -> receive(address, message));
-    } else if (seat != null && seat.isUp(to)) {
-      seat.send(to, message);
     }
   }
 
@@ -689,6 +680,13 @@ public final class Engine {
 
   private final class FromRun extends ToMembers implements TermRuntime.Outbox {
     @Override
+    public void turnedAsSpare() {
+      if (guest != null) {
+        guest.noteBarriers();
+      }
+    }
+
+    @Override
     public long waitingBytes(NodeId peer) {
       return environment.network().waitingBytes(requireNonNull(seat).addressOf(peer));
     }
@@ -704,6 +702,15 @@ public final class Engine {
     }
   }
 
+  private final class FromGuest extends ToMembers implements GuestRuntime.Outbox {
+    @Override
+    public void hostHasBarrierOf(long epoch) {
+      if (run != null) {
+        run.hostHasBarrierOf(epoch);
+      }
+    }
+  }
+
   private abstract class ToMembers implements Peers {
     @Override
     public final void hangUp(NodeId peer, MalformedException why) {
@@ -712,7 +719,11 @@ public final class Engine {
 
     @Override
     public final void send(NodeId to, byte[] message) {
-      sendToMember(to, message);
+      if (seat != null && to.equals(seat.self)) {
+        environment.eventLoop().execute(() -> receive(address, message));
+      } else if (seat != null && seat.isUp(to)) {
+        seat.send(to, message);
+      }
     }
   }
 

@@ -14,7 +14,6 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -26,23 +25,31 @@ import org.jspecify.annotations.Nullable;
  * the gateway, the end of a session is what the end of a routing term is on an owner.
  */
 final class GuestRuntime implements HostedCluster.Outbox {
+  /** What it asks of its node. */
+  interface Outbox {
+    /** The message may be for this node. */
+    void send(NodeId to, byte[] message);
+
+    void hostHasBarrierOf(long epoch);
+  }
+
   private final NodeId host;
   private final long process;
   private final Environment environment;
   private final LocalShards localShards;
   private final InputLog log;
   private final Majority majority;
-  private final BiConsumer<NodeId, byte[]> send;
+  private final Outbox out;
   private final Gateway.Events gateway;
 
   private Seat seat;
   private @Nullable HostedCluster session;
   private int sessionCount;
 
-  GuestRuntime(Seat seat, long process, NodeParts parts, BiConsumer<NodeId, byte[]> send) {
+  GuestRuntime(Seat seat, long process, NodeParts parts, Outbox out) {
     this.seat = seat;
     this.process = process;
-    this.send = send;
+    this.out = out;
     environment = parts.environment();
     localShards = parts.localShards();
     log = parts.log();
@@ -70,6 +77,13 @@ final class GuestRuntime implements HostedCluster.Outbox {
     }
     session.advance();
     followLog();
+  }
+
+  /** This node's own trees may have brought a barrier. */
+  void noteBarriers() {
+    if (session != null) {
+      session.noteBarriers();
+    }
   }
 
   /** Another replica may have begun to lead its home shard's log. */
@@ -114,8 +128,9 @@ final class GuestRuntime implements HostedCluster.Outbox {
   }
 
   @Override
-  public void majorityHeardOf(long epoch) {
-    majority.heardOf(epoch);
+  public void hostHasBarrierOf(long epoch, long majorityEpoch) {
+    majority.heardOf(majorityEpoch);
+    out.hostHasBarrierOf(epoch);
   }
 
   @Override
@@ -125,7 +140,7 @@ final class GuestRuntime implements HostedCluster.Outbox {
 
   @Override
   public void sendToStandIn(NodeId node, Consumer<WireWriter> body) {
-    send.accept(node, seat.seal(Envelope.TO_STAND_IN, body));
+    out.send(node, seat.seal(Envelope.TO_STAND_IN, body));
   }
 
   @Override

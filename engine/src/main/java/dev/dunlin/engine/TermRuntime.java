@@ -1,5 +1,7 @@
 package dev.dunlin.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -57,6 +59,9 @@ final class TermRuntime implements LocalShards.Listener {
 
     /** It can get no further in this routing term. */
     void stranded(String why);
+
+    /** A spare's own trees may have brought its gateway a barrier. */
+    void turnedAsSpare();
   }
 
   private static final long CONGESTED_WAIT_MILLIS = 5;
@@ -153,6 +158,7 @@ final class TermRuntime implements LocalShards.Listener {
       spare.sitAt(new FromSpare());
       standIn =
           new StandInHost(
+              seat.self,
               first.id(),
               seat.roster,
               parts.log(),
@@ -221,6 +227,14 @@ final class TermRuntime implements LocalShards.Listener {
   void lostTouchWith(NodeId peer) {
     if (owner != null) {
       owner.lostTouchWith(peer);
+    }
+  }
+
+  /** This node's host has passed a barrier on. */
+  void hostHasBarrierOf(long epoch) {
+    if (standIn != null) {
+      standIn.hostHasBarrierOf(epoch);
+      queueTurn();
     }
   }
 
@@ -336,8 +350,7 @@ final class TermRuntime implements LocalShards.Listener {
     }
     if (owner != null) {
       owner.fed(route, epoch, sections);
-    } else if (seat.roster.homeOf(seat.self).id().equals(shards.getFirst())
-        && localShards.catalogHistory().current() > epoch) {
+    } else if (requireNonNull(standIn).isHome() && localShards.catalogHistory().current() > epoch) {
       parts.gateway().fed(route, epoch, Host.partOf(seat.self, sections));
     }
   }
@@ -354,7 +367,7 @@ final class TermRuntime implements LocalShards.Listener {
     long due = epochs.advance();
     parts.majority().tookBarrier(epochs.lastBarrier(), epochs.standInCount());
     if (owner == null) {
-      parts.gateway().decided(localShards.catalogHistory());
+      out.turnedAsSpare();
       forgetBehind(localShards.catalogHistory().safeCut());
     } else {
       if (epochs.hasCaughtUp()) {

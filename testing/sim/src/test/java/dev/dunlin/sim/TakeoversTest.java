@@ -7,6 +7,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Subscription;
+import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
@@ -177,6 +178,17 @@ class TakeoversTest {
     assertSaved(calls);
     assertThat(cluster.rosters().newest().requests()).isGreaterThan(roster.requests());
     assertThat(console.countRows(on(gateway), "SELECT * FROM t")).isEqualTo(rowCount);
+  }
+
+  @Test
+  void theSparesAnswersShowAMajorityAsTheOwnersDo() {
+    roster.shards().forEach(each -> process(machine(each.owner())).setWorkerLag(15 * MILLI));
+    Machine gateway = machine(shard.group().getLast());
+    assertSaved(putFor(gateway, 2 * SECOND));
+
+    WriteWaits waits = on(gateway).writeWaits();
+    assertThat(waits.millis(WriteWaits.Cause.MAJORITY))
+        .isLessThan(waits.millis(WriteWaits.Cause.EPOCH) / 10);
   }
 
   @Test

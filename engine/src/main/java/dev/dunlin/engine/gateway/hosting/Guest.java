@@ -34,7 +34,7 @@ final class Guest {
   private record Pushed(long number, int bytes) {}
 
   /** A barrier that was sent, by which the guest's lateness is timed. */
-  private record Probe(long number, long sentAtMillis) {}
+  private record Probe(long epoch, long sentAtMillis) {}
 
   /** So many of the guest's messages had come before a proof was asked for. */
   private record Proof(CompletableFuture<Long> openEpoch, long takenCount) {}
@@ -116,7 +116,7 @@ final class Guest {
       pushedBytes -= pushed.removeFirst().bytes();
     }
     Probe timed = probe;
-    if (timed == null || timed.number() >= newest.takenCount()) {
+    if (timed == null || !hasBarrierOf(timed.epoch())) {
       return OptionalLong.empty();
     }
     probe = null;
@@ -227,8 +227,8 @@ final class Guest {
       return false;
     }
     for (; nextBarrier < catalogHistory.current(); nextBarrier++) {
-      if (probe == null && isServing()) {
-        probe = new Probe(link.sentCount(), awakeMillis.getAsLong());
+      if (probe == null && isServing() && !hasBarrierOf(nextBarrier)) {
+        probe = new Probe(nextBarrier, awakeMillis.getAsLong());
       }
       push(
           new ToGuest.Barrier(

@@ -292,13 +292,13 @@ public final class Host implements Gateways {
   }
 
   @Override
-  public int guestCount() {
-    return (int) guests.values().stream().filter(Guest::isServing).count();
+  public int heardCount(long epoch) {
+    return 1 + (int) guests.values().stream().filter(guest -> guest.hasBarrierOf(epoch)).count();
   }
 
   @Override
-  public int guestsPast(long epoch) {
-    return (int) guests.values().stream().filter(guest -> guest.hasBarrierOf(epoch)).count();
+  public boolean expectsMoreToHear(long epoch) {
+    return 2L * heardCount(epoch) <= 1 + guests.values().stream().filter(Guest::isServing).count();
   }
 
   @Override

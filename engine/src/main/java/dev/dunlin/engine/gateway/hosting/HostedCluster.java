@@ -51,10 +51,10 @@ public final class HostedCluster implements Cluster {
     BooleanSupplier reachMajority(
         Cluster cluster, Supplier<CompletableFuture<Long>> openEpoch, IntSupplier heardCount);
 
-    /** The host has seen a barrier that shows this. */
-    void majorityHeardOf(long epoch);
+    /** {@code majorityEpoch} is the last that the host knows a majority to have heard of. */
+    void hostHasBarrierOf(long epoch, long majorityEpoch);
 
-    /** The last epoch of which that is known here. */
+    /** The same as far as this node knows. */
     long majorityEpoch();
 
     void sendToStandIn(NodeId node, Consumer<WireWriter> body);
@@ -149,6 +149,14 @@ public final class HostedCluster implements Cluster {
     }
   }
 
+  /** Tells the gateway and the host at once of barriers that have come by another way. */
+  public void noteBarriers() {
+    gateway.decided(catalogHistory);
+    if (catalogHistory.current() > reportedEpoch) {
+      reportProgress();
+    }
+  }
+
   /** Takes who leads the host's log now, if that is not the host. */
   public void follow(Optional<InputLog.StandIn> standIn) {
     batches.follow(standIn);
@@ -199,7 +207,7 @@ public final class HostedCluster implements Cluster {
           localShards.closeEpoch(barrier.notices());
         }
         catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
-        out.majorityHeardOf(barrier.majorityEpoch());
+        out.hostHasBarrierOf(barrier.epoch(), barrier.majorityEpoch());
       }
       case ToGuest.Status(HostStatus newest, long takenCount, long provenCount) -> {
         adopt(newest);

@@ -38,14 +38,17 @@ public final class StandInHost implements Gateways {
   private record Offer(Batch batch, long ballot, ToHost.Writes writes) {}
 
   private final ShardId shard;
+  private final boolean isHome;
   private final InputLog log;
   private final CatalogHistory catalogHistory;
   private final Departures departures;
   private final BiConsumer<NodeId, Consumer<WireWriter>> toGuest;
   private final Deque<Offer> waiting = new ArrayDeque<>();
   private final Map<Long, List<Batch>> loggedByEpoch = new HashMap<>();
+  private long hostsBarrier;
 
   public StandInHost(
+      NodeId self,
       ShardId shard,
       Roster roster,
       InputLog log,
@@ -55,6 +58,7 @@ public final class StandInHost implements Gateways {
     this.log = log;
     this.catalogHistory = catalogHistory;
     this.toGuest = toGuest;
+    isHome = roster.homeOf(self).id().equals(shard);
     departures = new Departures(roster);
   }
 
@@ -74,6 +78,27 @@ public final class StandInHost implements Gateways {
     require(message instanceof ToHost.Writes, "only writes go to a spare");
     ToHost.Writes writes = (ToHost.Writes) message;
     waiting.add(new Offer(new Batch(from, session, writes.batch()), ballot, writes));
+  }
+
+  /** Whether the spare's own gateway is reached through this shard's place. */
+  public boolean isHome() {
+    return isHome;
+  }
+
+  /** The spare's host has passed this barrier on. */
+  public void hostHasBarrierOf(long epoch) {
+    hostsBarrier = Math.max(hostsBarrier, epoch);
+  }
+
+  /** Its answers often come before the owner's, and must then show a majority as well. */
+  @Override
+  public int heardCount(long epoch) {
+    return isHome ? (hostsBarrier >= epoch ? 2 : 1) : 0;
+  }
+
+  @Override
+  public boolean expectsMoreToHear(long epoch) {
+    return isHome && hostsBarrier < epoch && log.standIn(shard).isEmpty();
   }
 
   @Override

@@ -27,13 +27,17 @@ public interface Gateways {
   /** A takeover has cut off some of the writes that were taken for an epoch, which has closed. */
   void cutOff(long epoch);
 
-  default int guestCount() {
+  /**
+   * How many members this node speaks for that have an epoch's barrier, with itself. Only one
+   * runner's answers count for each place, and no member is at home in two places.
+   */
+  default int heardCount(long epoch) {
     return 0;
   }
 
-  /** How many guests have said that they have this epoch's barrier. */
-  default int guestsPast(long epoch) {
-    return 0;
+  /** Whether that is too few, and more should soon be heard of. */
+  default boolean expectsMoreToHear(long epoch) {
+    return false;
   }
 
   /** The clocks of the guests that have read theirs lately enough for this epoch's barrier. */

@@ -317,14 +317,12 @@ public final class WriteRoute {
     long dueAtMillis = Long.MAX_VALUE;
     for (ShardEpoch key : List.copyOf(answers.keySet())) {
       Answer answer = requireNonNull(answers.get(key));
-      boolean speaksForNode =
-          shards.owns(key.shard()) && key.shard().equals(shards.owned().getFirst().id());
-      int guestCount = speaksForNode ? gateways.guestsPast(key.epoch()) : 0;
+      boolean speaksForNode = key.shard().equals(shards.running().getFirst().id());
       if (shards.catalogHistory().current() > key.epoch()) {
         answer.guestsDueAtMillis = Math.min(answer.guestsDueAtMillis, nowMillis + guestWaitMillis);
       }
       if (speaksForNode
-          && 2 * guestCount < gateways.guestCount()
+          && gateways.expectsMoreToHear(key.epoch())
           && nowMillis < answer.guestsDueAtMillis) {
         dueAtMillis = Math.min(dueAtMillis, answer.guestsDueAtMillis);
       } else if (answer.isJudged) {
@@ -332,7 +330,7 @@ public final class WriteRoute {
         List<Section> sections =
             new ArrayList<>(RoutedOutcome.toSections(OUTCOMES_LANE, answer.unusual));
         addCount(BALANCE_LANE, answer.rowBalance, sections);
-        addCount(HEARD_LANE, speaksForNode ? 1 + guestCount : 0, sections);
+        addCount(HEARD_LANE, speaksForNode ? gateways.heardCount(key.epoch()) : 0, sections);
         sender.send(key.shard(), Routes.WRITE_OUTCOMES, key.epoch(), sections);
       }
     }
