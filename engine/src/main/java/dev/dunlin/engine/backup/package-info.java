@@ -1,5 +1,5 @@
 /**
  * Online backup and restore. A backup reads one completed checkpoint, which its replicas hold open,
- * and gives it as blocks of rows that do not depend on the state files or on the ring.
+ * and a restore loads it as blocks of rows that do not depend on the ring.
  */
 package dev.dunlin.engine.backup;

@@ -8,7 +8,7 @@ import dev.dunlin.expr.ExprText;
 import dev.dunlin.expr.TextFormat;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.OldDefaults;
+import dev.dunlin.plan.legacy.OldDefaults;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.query.Binding;
 import dev.dunlin.sql.query.Defaults;

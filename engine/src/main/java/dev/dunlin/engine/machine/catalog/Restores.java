@@ -10,7 +10,7 @@ import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.plan.ColumnHistory;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Numbering;
-import dev.dunlin.plan.OldChecks;
+import dev.dunlin.plan.legacy.OldChecks;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.RestoreMarker;
 import dev.dunlin.plan.RestoreStep;

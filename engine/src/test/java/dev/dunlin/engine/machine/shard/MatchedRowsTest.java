@@ -20,7 +20,7 @@ import dev.dunlin.expr.value.Meaning;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Mutation;
-import dev.dunlin.plan.OldChecks;
+import dev.dunlin.plan.legacy.OldChecks;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.StagingTable;

@@ -263,7 +263,7 @@ public final class Access {
   }
 
   /** The relations that have an owner other than {@link User#ADMIN}, or a grant. */
-  List<String> relationNames() {
+  public List<String> relationNames() {
     return List.copyOf(relations.keySet());
   }
 
@@ -287,7 +287,7 @@ public final class Access {
   }
 
   /** With this position for all who may read some relations. */
-  Access readableFrom(List<String> names, long version) {
+  public Access readableFrom(List<String> names, long version) {
     return withRights(names, rights -> rights.dated(Rights.NONE, version));
   }
 

@@ -1,5 +1,8 @@
-package dev.dunlin.plan;
+package dev.dunlin.plan.legacy;
 
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.function.FunctionTable;

@@ -1,5 +1,8 @@
-package dev.dunlin.plan.access;
+package dev.dunlin.plan.legacy;
 
+import dev.dunlin.plan.access.Permissions;
+import dev.dunlin.plan.access.OpenedRelations;
+import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
 import java.util.List;
@@ -7,7 +10,7 @@ import java.util.List;
 /**
  * A view goes on computing while its owner may not read its inputs. Its changes from that time must
  * stay hidden once it can be read again, whether by a grant, a new owner or a replace. This is the
- * rule of levels 6 and 7. {@link OpenedRelations} has that of later ones.
+ * rule of levels 6 and 7. {@code OpenedRelations} has that of later ones.
  */
 public final class ReopenedViews {
   private ReopenedViews() {}

@@ -1,5 +1,6 @@
-package dev.dunlin.plan;
+package dev.dunlin.plan.legacy;
 
+import dev.dunlin.plan.Relation;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.ZonedFunctions;

@@ -1,4 +1,4 @@
-package dev.dunlin.plan;
+package dev.dunlin.plan.legacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
