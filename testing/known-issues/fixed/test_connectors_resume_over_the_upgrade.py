@@ -1,6 +1,7 @@
 """Sources and sinks are busy while a cluster of 0.8 is killed, and started with this release. Each row passes once."""
 
 import json
+import operator
 import os
 import time
 
@@ -63,14 +64,17 @@ def test_no_gap_no_repeat_and_no_new_snapshot(cluster, kafka):
 
     events, orders = Feed(kafka, "events", lambda number: {"id": number}), Orders(pair)
 
-    def await_both_sinks() -> None:
+    def await_sinks() -> None:
         """Waits until they have passed what has been sent by now."""
-        event_count, order_count = events.count, orders.count
-        assert until(lambda: pair.postgres.must("SELECT count(*) FROM copy")[0][0] >= event_count, 120), pair.state("k")
-        assert until(lambda: len(kafka.ids_in("alerts")) >= order_count, 120), pair.state("alerts")
+        sent = (events.count, orders.count)
+        counts = "SELECT (SELECT count(*) FROM events), (SELECT count(*) FROM orders)"
+        assert until(lambda: all(map(operator.ge, cluster.must(counts)[0], sent)), 120), cluster.must(counts)
+        version = cluster.must("SELECT max(_version) FROM orders")[0][0]
+        behind = f"SELECT name, state, last_error FROM dunlin.sinks WHERE coalesce(last_version, 0) < {version}"
+        assert until(lambda: not cluster.must(behind), 120), cluster.must(behind)
 
     assert until(lambda: min(events.count, orders.count) >= 300, 60)
-    await_both_sinks()
+    await_sinks()
     # The webhook is sure to be behind at the stop.
     hook.answers.clear()
     behind = events.count + 100
@@ -80,9 +84,11 @@ def test_no_gap_no_repeat_and_no_new_snapshot(cluster, kafka):
     cluster.launcher = current
     cluster.start(0, 1, 2)
     cluster.await_whole()
-    await_both_sinks()
+    await_sinks()
     event_ids, order_ids = list(range(events.stop())), list(range(orders.stop()))
-    await_both_sinks()
+    assert until(lambda: pair.postgres.must("SELECT count(*) FROM copy")[0][0] >= len(event_ids), 120), pair.state("k")
+    # Only now does a read of the topic come to its end.
+    assert until(lambda: len(kafka.ids_in("alerts")) >= len(order_ids), 120), pair.state("alerts")
 
     assert cluster.must("SELECT min(level) FROM dunlin.nodes")[0][0] > 8
     assert pair.postgres.must("SELECT id, times FROM copy ORDER BY 1") == [(each, 1) for each in event_ids]

@@ -1,13 +1,13 @@
 package dev.dunlin.plan.legacy;
 
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.TableOptions;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.function.FunctionTable;
 import dev.dunlin.expr.function.PatternFunctions;
 import dev.dunlin.expr.value.Meaning;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.TableOptions;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

@@ -1,9 +1,9 @@
 package dev.dunlin.plan.legacy;
 
-import dev.dunlin.plan.Relation;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.ZonedFunctions;
+import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;

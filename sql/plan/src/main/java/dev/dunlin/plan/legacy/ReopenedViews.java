@@ -1,10 +1,9 @@
 package dev.dunlin.plan.legacy;
 
-import dev.dunlin.plan.access.Permissions;
-import dev.dunlin.plan.access.OpenedRelations;
-import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.plan.access.Access;
+import dev.dunlin.plan.access.Permissions;
 import java.util.List;
 
 /**
