@@ -177,6 +177,96 @@ for (const [text, from, to] of [
   });
 }
 
+visit("a subscription takes a condition, whatever its strings hold", "sql", async (page) => {
+  await sql("CREATE TABLE sales (id INT PRIMARY KEY, shop TEXT); INSERT INTO sales VALUES (1, 'A -- ;'), (2, 'b')");
+  await run(page, "SUBSCRIBE sales /* mine */ WHERE shop IN ('A -- ;', $$ after 1$$) -- only\n WITH (cause);");
+  await badge(page, "live").waitFor();
+  await sql("INSERT INTO sales VALUES (3, 'b'), (4, ' after 1')");
+  await page.getByRole("cell", { name: "4" }).waitFor();
+  assert.deepEqual(await page.locator(".result td:first-child").allInnerTexts(), ["1", "4"]);
+  await run(page, "SUBSCRIBE sales WHERE typo = 1");
+  await page.getByText('column "typo" does not exist').waitFor();
+  for (const where of ["true); DROP TABLE sales; SELECT (1", "true) AFTER (1"]) {
+    assert.equal((await fetch(`${node}/v1/subscribe/sales?where=${encodeURIComponent(where)}`)).status, 400);
+  }
+  await sql("DROP TABLE sales");
+});
+
+visit("a change that comes just after another is drawn with no further event", "sql", async (page) => {
+  const version = (/** @type {number} */ n) =>
+    `data: {"_op":"insert","n":${n}}\ndata: {"_op":"progress"}\nid: ${n}\n\n`;
+  const columns = 'event: columns\ndata: {"columns":[{"name":"n","type":"integer"}],"key":["n"]}\n\n';
+  const site = createServer((_, response) => {
+    response.writeHead(200, { "Content-Type": "text/event-stream" }).write(columns + version(1) + version(2));
+  }).listen(0, "127.0.0.1");
+  await once(site, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (site.address());
+  await page.route("**/v1/subscribe/*", (route) => route.continue({ url: `http://127.0.0.1:${port}/` }));
+  await page.clock.install({ time: 0 });
+  await page.clock.pauseAt(1_000_000);
+  await run(page, "SUBSCRIBE spend");
+  await page.getByRole("cell", { name: "1" }).waitFor();
+  await page.clock.runFor(400);
+  await page.getByRole("cell", { name: "2" }).waitFor();
+  site.closeAllConnections();
+  site.close();
+});
+
+visit("a large answer is cut, and a large snapshot is taken in between frames", "sql", async (page) => {
+  await sql("CREATE TABLE many (n INT PRIMARY KEY); INSERT INTO many SELECT generate_series(1, 100000)");
+  const answer = page.waitForResponse((response) => response.request().postData()?.includes("TABLE many") ?? false);
+  await run(page, "TABLE many");
+  assert.equal((await (await answer).json()).results[0].rows.length, 2000);
+  await page.getByText("200 of 100,000 rows").waitFor();
+  // Counts the rows that are parsed with no pause between them.
+  await page.evaluate(() => {
+    const parse = JSON.parse;
+    let count = 0;
+    JSON.parse = (...given) => {
+      if (count++ === 0) setTimeout(() => (count = 0));
+      if (count > 90_000) document.title = "frozen";
+      return parse(...given);
+    };
+  });
+  await run(page, "SUBSCRIBE many");
+  await page.getByText("200 of 100,000 rows").waitFor();
+  assert.equal(await page.title(), "Dunlin");
+  await sql("DROP TABLE many");
+});
+
+test("eight tabs follow a table, and each catches up when it is shown", async () => {
+  await sql("CREATE TABLE ticks (n INT PRIMARY KEY); INSERT INTO ticks VALUES (100)");
+  /** A headless tab is never hidden. @param {import("playwright-core").Page} tab @param {boolean} value */
+  const setHidden = (tab, value) =>
+    tab.evaluate((value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, value);
+  const window = await browser.newContext();
+  for (let count = 0; count < 8; count++) {
+    const tab = await window.newPage();
+    await tab.goto(`${node}/#sql`);
+    await run(tab, "SUBSCRIBE ticks");
+    await tab.getByRole("cell", { name: "100" }).waitFor();
+    await setHidden(tab, true);
+  }
+  await sql("INSERT INTO ticks VALUES (200)");
+  for (const tab of window.pages()) {
+    await setHidden(tab, false);
+    await tab.locator("tr.new").getByRole("cell", { name: "200" }).waitFor();
+    await setHidden(tab, true);
+  }
+  await window.close();
+  await sql("DROP TABLE ticks");
+});
+
+visit("a plain view is listed with its SQL", "queries", async (page) => {
+  await sql("CREATE VIEW kiosks AS SELECT id FROM payments WHERE shop = 'kiosk'");
+  await page.getByRole("row", { name: "kiosks" }).click();
+  await page.locator("pre").getByText("'kiosk'").waitFor();
+  await sql("DROP VIEW kiosks");
+});
+
 visit("a total that expiry lowers is not shown as a correction", "sql", async (page) => {
   await sql("CREATE TABLE tills (id INT PRIMARY KEY, at TIMESTAMPTZ)");
   await sql("INSERT INTO tills VALUES (1, '2000-01-01'), (2, now())");
@@ -697,4 +787,14 @@ visit("a view that its user may no longer read is not said to be dropped", "over
   await sql("REVOKE SELECT ON spend FROM ann");
   await page.getByText("You may no longer read this view").waitFor();
   await page.getByText("none that you may see").waitFor();
+});
+
+test("an analyst's first page is one that she may see", async () => {
+  await sql("CREATE USER analyst; GRANT SELECT ON spend TO analyst");
+  const page = await browser.newPage({ extraHTTPHeaders: { Authorization: `Basic ${btoa("analyst:")}` } });
+  await page.goto(node);
+  await page.getByRole("cell", { name: /^spend ?v1/ }).waitFor();
+  assert.deepEqual(await page.locator("nav a").allInnerTexts(), ["Queries", "SQL"]);
+  assert.ok(await page.locator("#trouble").isHidden());
+  await page.close();
 });

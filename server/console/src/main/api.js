@@ -1,6 +1,6 @@
 /** @typedef {string | null} Cell */
 /** @typedef {{name: string, type: string}} Column */
-/** @typedef {{command: string, columns?: Column[], rows?: unknown[][]}} Result */
+/** @typedef {{command: string, columns?: Column[], rows?: unknown[][], rows_left_out?: unknown}} Result */
 /** @typedef {{code: string, message: string, detail?: string, position?: unknown}} Failure */
 /** @typedef {{results?: Result[], version?: unknown, warnings?: Failure[], notices?: string[], error?: Failure}} Answer */
 
@@ -39,11 +39,12 @@ let lastMark = 0;
 
 /**
  * @param {string} sql
- * @param {{params?: unknown[], readOnly?: boolean, once?: boolean, signal?: AbortSignal}} options
+ * @param {{params?: unknown[], readOnly?: boolean, once?: boolean, maxRows?: number, signal?: AbortSignal}} options
  * @returns {Promise<Answer>}
  */
-export async function run(sql, { params = [], readOnly = true, once = false, signal } = {}) {
-  const response = await fetch(address(`v1/sql?json=text&default_transaction_read_only=${readOnly}`), {
+export async function run(sql, { params = [], readOnly = true, once = false, maxRows, signal } = {}) {
+  const limit = maxRows === undefined ? "" : `&max_rows=${maxRows}`;
+  const response = await fetch(address(`v1/sql?json=text${limit}&default_transaction_read_only=${readOnly}`), {
     method: "POST",
     headers: { "Content-Type": "application/json", ...(once ? { "Dunlin-Once": `${PAGE_ID}:${++lastMark}` } : {}) },
     body: JSON.stringify({ sql, params }),

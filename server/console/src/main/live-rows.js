@@ -20,6 +20,7 @@ export class LiveRows {
   #footer = html("p", "note");
   #isFirst = true;
   #kinds;
+  #leftOut = 0;
 
   /** @param {import("./api.js").Column[]} columns */
   constructor(columns) {
@@ -52,8 +53,10 @@ export class LiveRows {
   /**
    * Takes a query's whole answer. A row is known by the fewest leading columns that tell all apart.
    * @param {Cell[][]} all
+   * @param {number} leftOut how many more rows it has, which the node did not send
    */
-  replaceAll(all) {
+  replaceAll(all, leftOut) {
+    this.#leftOut = leftOut;
     const last = [...this.#rows.values()].filter(({ copies }) => copies > 0);
     const sides = [last.map(({ cells }) => cells), all];
     /** @param {Cell[][]} rows @param {number} width */
@@ -99,7 +102,10 @@ export class LiveRows {
     }
     refresh(this.#body, ...[...ids].map((id) => this.#line(/** @type {Row} */ (this.#rows.get(id)), since)));
     this.#footer.hidden = !isCut && ids.size > 0;
-    show(this.#footer, isCut ? `${SHOWN_MAX} of ${counted(this.#rows.size, "row")}: ${order}.` : "No rows.");
+    show(
+      this.#footer,
+      isCut ? `${SHOWN_MAX} of ${counted(this.#rows.size + this.#leftOut, "row")}: ${order}.` : "No rows.",
+    );
   }
 
   /** @param {string} id @param {Cell[]} cells @param {string} mark @param {number} copies */

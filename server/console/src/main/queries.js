@@ -17,7 +17,7 @@ export const costs = () =>
   );
 
 /** From the best to the worst. To the node, a view that is unchecked or failing is live: it is kept up to date. */
-const STATES = ["live", "unchecked", "building", "failing", "suspended"];
+const STATES = ["plain", "live", "unchecked", "building", "failing", "suspended"];
 
 /** A read of a view fails while one of its rows is in error. @param {Record<string, string | null>} row */
 function stateOf({ state, error_rows }) {
@@ -38,11 +38,15 @@ function state({ state, percent, secondsLeft }) {
   const left = secondsLeft === null ? "" : `, ${secondsLeft} s left`;
   return state === "building"
     ? meter(percent / 100, `${percent}% built${left}`, "warn")
-    : badge(state, state === "live" ? "good" : state === "unchecked" ? "plain" : "bad");
+    : badge(state, state === "live" ? "good" : ["plain", "unchecked"].includes(state) ? "plain" : "bad");
 }
 
 /** @param {Query} query */
 async function describe({ name, version, state, errorRows, reason, sql, cost }) {
+  if (state === "plain") {
+    const text = html("pre", "code", ...highlight(sql));
+    return card(name, null, note("A plain view keeps nothing. Its query runs at each read."), text);
+  }
   const relation = await sqlName(name);
   const [versions, plan] = await Promise.all([
     select("SELECT * FROM dunlin.query_versions WHERE name = $1 ORDER BY query_version DESC", name),
@@ -112,6 +116,25 @@ function useOf({ recent_cores, memory_bytes, disk_bytes, lag_versions }) {
   };
 }
 
+/** @returns {Promise<Query[]>} */
+async function plainViews() {
+  const rows = await select(
+    `SELECT schemaname, viewname, definition FROM pg_catalog.pg_views
+     WHERE schemaname NOT IN ('pg_catalog', 'information_schema', 'dunlin')`,
+  );
+  return rows.map(({ schemaname, viewname, definition }) => ({
+    name: schemaname === "public" ? `${viewname}` : `${schemaname}.${viewname}`,
+    version: 0,
+    state: "plain",
+    errorRows: 0,
+    percent: 0,
+    secondsLeft: null,
+    reason: null,
+    sql: `${definition}`,
+    owner: "",
+  }));
+}
+
 /** @param {AbortSignal} signal */
 export function queries(signal) {
   let costliest = 1;
@@ -129,7 +152,8 @@ export function queries(signal) {
         title: "Name",
         kind: "name",
         value: ({ name }) => name,
-        cell: ({ name, version }) => html("span", {}, html("b", {}, name), html("span", "aside", `v${version}`)),
+        cell: ({ name, version }) =>
+          html("span", {}, html("b", {}, name), version > 0 && html("span", "aside", `v${version}`)),
       },
       { title: "State", value: ({ state }) => STATES.indexOf(state), cell: state },
       { title: "Owner", value: ({ owner }) => owner },
@@ -178,7 +202,7 @@ export function queries(signal) {
   }
 
   async function look() {
-    const [rows, byName] = await Promise.all([select("SELECT * FROM dunlin.queries"), costs()]);
+    const [rows, byName, plain] = await Promise.all([select("SELECT * FROM dunlin.queries"), costs(), plainViews()]);
     all = rows.map((row) => ({
       name: `${row.name}`,
       version: Number(row.query_version),
@@ -192,6 +216,7 @@ export function queries(signal) {
       use: useOf(row),
       cost: row.state === "live" ? byName.get(`${row.name}`) : undefined,
     }));
+    all.push(...plain);
     costliest = all.reduce((most, { use }) => Math.max(most, use?.cores ?? 0), 0.01);
     list.update(all);
     const counts = STATES.map((word) => ({

@@ -1,8 +1,9 @@
 import { qualify, repeat, select } from "./api.js";
 import { badge, card, html, note, show } from "./dom.js";
 import { editor, place } from "./editor.js";
+import { subscribe } from "./following.js";
 import { listing } from "./listing.js";
-import { execute, subscribe } from "./results.js";
+import { execute } from "./results.js";
 import { mayChange, subscriptionPath } from "./statement.js";
 
 const LIST_MILLIS = 2000;

@@ -1,6 +1,8 @@
 // What the console must know of a statement before it sends it.
 
-const TOKEN = /\s+|--.*|\/\*|"(?:[^"]|"")*"|[\w$\P{ASCII}]+|./uy;
+const TOKEN =
+  /\s+|--.*|\/\*|"(?:[^"]|"")*"|'[^']*'|[eE]'(?:[^'\\]|\\[\s\S]|'')*'|(\$\w*\$)[\s\S]*?\1|[\w$\P{ASCII}]+|./uy;
+const OPTIONS = /(?:^| )(?:after (\d+) ?)?(without snapshot ?)?(?:with \( cause \))?[; ]*$/;
 const NAME = /^(?:".+"$|[a-z_\P{ASCII}])/su;
 // As in any other statement. Without it, a bare name in a URL is one in public.
 const DEFAULT_PATH = `&search_path=${encodeURIComponent('"$user", public')}`;
@@ -13,7 +15,7 @@ function* tokens(text) {
     const end = token === "/*" ? commentEnd(text, at) : null;
     at = end ?? at + token.length;
     if (end !== null || /^(?:\s|--)/.test(token)) continue;
-    yield token.startsWith('"') ? token : token.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
+    yield { word: token.startsWith('"') ? token : token.replace(/[A-Z]/g, (letter) => letter.toLowerCase()), end: at };
   }
 }
 
@@ -29,7 +31,7 @@ function commentEnd(text, start) {
 
 /** @param {string} text */
 function firstWord(text) {
-  for (const token of tokens(text)) if (token !== "(" && token !== ";") return token;
+  for (const { word } of tokens(text)) if (word !== "(" && word !== ";") return word;
   return "";
 }
 
@@ -51,15 +53,22 @@ export const mayChange = (text) =>
 /** The path that follows a lone SUBSCRIBE. Any other text is for the node to judge. @param {string} text */
 export function subscriptionPath(text) {
   if (firstWord(text) !== "subscribe") return null;
-  const words = [...tokens(text)];
+  const all = [...tokens(text)];
+  const words = all.map(({ word }) => word);
   words.splice(0, words.indexOf("subscribe") + 1);
   while (words[1] === "." && words[3] === ".") words.splice(0, 2);
   const path = words[1] === "." ? "" : DEFAULT_PATH;
   const [schema = "public"] = words[1] === "." ? words.splice(0, 2) : [];
   const [name = "", ...rest] = words;
-  const options = /^(?:after (\d+) ?)?(without snapshot ?)?(?:with \( cause \))?[; ]*$/.exec(rest.join(" "));
-  if (!options || !NAME.test(schema) || !NAME.test(name)) return null;
+  const options = OPTIONS.exec(rest.join(" "));
+  const condition = rest.slice(0, rest.length - (options?.[0].match(/\S+/g)?.length ?? 0));
+  const isFiltered = condition[0] === "where" && condition.length > 1 && !condition.includes(";");
+  if (condition.length > 0 && !isFiltered) return null;
+  const first = all.length - rest.length;
+  const source = isFiltered ? text.slice(all[first].end, all[first + condition.length - 1].end) : "";
+  const where = source && `&where=${encodeURIComponent(source)}`;
+  if (!NAME.test(schema) || !NAME.test(name)) return null;
   const prefix = unquoted(schema) === "public" ? "" : `${unquoted(schema)}.`;
-  const query = options[1] ? `&after=${options[1]}` : options[2] ? "&snapshot=false" : "";
-  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true&json=text${path}${query}`;
+  const query = options?.[1] ? `&after=${options[1]}` : options?.[2] ? "&snapshot=false" : "";
+  return `v1/subscribe/${encodeURIComponent(prefix + unquoted(name))}?cause=true&json=text${path}${where}${query}`;
 }

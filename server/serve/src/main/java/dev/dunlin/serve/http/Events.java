@@ -84,7 +84,9 @@ final class Events implements Replies {
     parameters.remove("cause", "false");
     parameters.remove(AFTER);
     json.takeForm(parameters);
+    String where = Optional.ofNullable(parameters.remove("where")).map(Events::where).orElse("");
     String options =
+        where +
         position.map(Events::after).orElse(beginsAtProgress ? " WITHOUT SNAPSHOT" : "")
             + (showsCause ? " WITH (cause)" : "");
     try (Session session =
@@ -137,6 +139,15 @@ final class Events implements Replies {
 
   private static boolean isVersion(String text) {
     return text.matches("\\d{1,18}");
+  }
+
+  /** A text that closed the parentheses to add clauses or statements would not pass for a SELECT's. */
+  private static String where(String condition) {
+    String enclosed = "(" + condition + "\n)";
+    if (Command.parse("SELECT " + enclosed).size() != 1) {
+      throw new SqlException(SqlState.INVALID_PARAMETER, "where must be one condition");
+    }
+    return " WHERE " + enclosed;
   }
 
   private static String after(String version) {

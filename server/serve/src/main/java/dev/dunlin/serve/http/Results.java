@@ -1,5 +1,6 @@
 package dev.dunlin.serve.http;
 
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
@@ -31,6 +32,8 @@ final class Results implements Replies {
   private @Nullable SqlException failure;
   private boolean isInRows;
   private int rowCount;
+  private int rowsMax = Integer.MAX_VALUE;
+  private long rowsLeftOut;
 
   /** Where the open result has the document null: a row, a column and perhaps an element. */
   private final List<int[]> jsonNulls = new ArrayList<>();
@@ -42,6 +45,11 @@ final class Results implements Replies {
 
   void takeForm(Map<String, String> parameters) {
     json.takeForm(parameters);
+    String given = parameters.remove("max_rows");
+    if (given != null && !given.matches("\\d{1,9}")) {
+      throw new SqlException(SqlState.INVALID_PARAMETER, "max_rows must be a whole number");
+    }
+    rowsMax = given == null ? rowsMax : Integer.parseInt(given);
   }
 
   @Override
@@ -55,6 +63,10 @@ final class Results implements Replies {
 
   @Override
   public void dataRow(List<Field> fields, Formats formats, ZoneId zone, Batch rows, int row) {
+    if (rowCount == rowsMax) {
+      rowsLeftOut++;
+      return;
+    }
     out.writeStartArray();
     for (int c = 0; c < fields.size(); c++) {
       Object cell = rows.column(c).cell(row);
@@ -76,6 +88,10 @@ final class Results implements Replies {
     if (!jsonNulls.isEmpty()) {
       out.writePOJOProperty("json_nulls", jsonNulls);
       jsonNulls.clear();
+    }
+    if (rowsLeftOut > 0) {
+      out.writeNumberProperty("rows_left_out", rowsLeftOut);
+      rowsLeftOut = 0;
     }
     out.writeStringProperty("command", tag).writeEndObject();
     isInRows = false;
