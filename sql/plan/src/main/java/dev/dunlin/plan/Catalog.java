@@ -17,6 +17,13 @@ public interface Catalog {
   /** In the order of their creation. */
   List<Relation> relations();
 
+  default List<Relation.Table> tables() {
+    return relations().stream()
+        .filter(Relation.Table.class::isInstance)
+        .map(Relation.Table.class::cast)
+        .toList();
+  }
+
   /** The tables and materialized views that a view's plan reads. */
   default List<RelationId> scannedBy(Relation.View view) {
     return Rels.relations(view.query());

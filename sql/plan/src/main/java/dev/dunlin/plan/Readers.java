@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import java.util.HashSet;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
@@ -45,6 +46,30 @@ public final class Readers {
       }
     }
     return List.copyOf(found.values());
+  }
+
+  /** These names, and those of the views and functions whose texts reach them at any depth. */
+  public static Set<String> withAllNaming(Set<String> names, Catalog catalog) {
+    Set<String> reached = new HashSet<>(names);
+    for (int count = 0; count < reached.size(); ) {
+      count = reached.size();
+      for (Relation other : catalog.relations()) {
+        if (namesAny(other, reached)) {
+          reached.add(other.name());
+        }
+      }
+    }
+    return reached;
+  }
+
+  /** It is run for every view of a catalog, and so makes no stream. */
+  public static boolean namesAny(Relation view, Set<String> names) {
+    for (Relation.PlainView.Input input : inputsOf(view)) {
+      if (names.contains(input.name())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** What a view's own text names. A table has none. */

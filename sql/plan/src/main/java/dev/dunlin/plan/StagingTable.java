@@ -63,7 +63,7 @@ public record StagingTable(
   }
 
   public static List<StagingTable> allIn(Catalog catalog) {
-    return catalog.relations().stream().flatMap(relation -> of(relation).stream()).toList();
+    return catalog.tables().stream().flatMap(relation -> of(relation).stream()).toList();
   }
 
   /** The table to create: the target's stored columns with no rules, and then the kind. */

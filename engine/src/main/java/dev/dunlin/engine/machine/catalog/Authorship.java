@@ -165,7 +165,7 @@ public final class Authorship {
    * The tables that have just got their names, as that of a CREATE TABLE AS does when it is full.
    */
   private static List<Relation> unstaged(CatalogVersion before, CatalogVersion after) {
-    return before.relations().stream()
+    return before.tables().stream()
         .filter(relation -> StagedName.of(relation).isPresent())
         .flatMap(staged -> after.find(staged.id()).stream())
         .toList();

@@ -38,8 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
       new CatalogVersion(
-          new LinkedHashMap<>(),
-          new HashMap<>(),
+          new Entries(Map.of(), Map.of()),
           0,
           TableDates.NONE,
           Access.NONE,
@@ -63,10 +62,25 @@ public final class CatalogVersion implements Catalog {
               Collectors.toMap(
                   Relation::id, table -> new Entry(table, QueryVersions.first(table, 0))));
 
-  /** An entry is under its id, and under its origin too if that is another. */
-  private final Map<RelationId, Entry> byId;
+  /**
+   * The relations, which versions share until one changes. The maps are filled before the first
+   * version that has them is given out, and the lists are made when first asked for.
+   */
+  private static final class Entries {
+    /** An entry is under its id, and under its origin too if that is another. */
+    final Map<RelationId, Entry> byId;
 
-  private final Map<String, Relation> byName;
+    final Map<String, Relation> byName;
+    volatile @Nullable List<Relation> relations;
+    volatile @Nullable List<Relation.Table> tables;
+
+    Entries(Map<RelationId, Entry> byId, Map<String, Relation> byName) {
+      this.byId = new LinkedHashMap<>(byId);
+      this.byName = new HashMap<>(byName);
+    }
+  }
+
+  private final Entries entries;
   private final int lastNumber;
   private final TableDates tableDates;
   private final Access access;
@@ -79,11 +93,9 @@ public final class CatalogVersion implements Catalog {
   /** Kept, since every statement asks for it. */
   private volatile @Nullable CatalogVersion committed;
 
-  private volatile @Nullable List<Relation> relations;
 
   private CatalogVersion(
-      Map<RelationId, Entry> byId,
-      Map<String, Relation> byName,
+      Entries entries,
       int lastNumber,
       TableDates tableDates,
       Access access,
@@ -96,15 +108,14 @@ public final class CatalogVersion implements Catalog {
     this.numbering = numbering;
     this.connectors = connectors;
     this.access = access;
-    this.byId = byId;
-    this.byName = byName;
+    this.entries = entries;
     this.lastNumber = lastNumber;
     this.tableDates = tableDates;
   }
 
   @Override
   public Optional<Relation> find(String name) {
-    return Optional.ofNullable(byName.get(name));
+    return Optional.ofNullable(entries.byName.get(name));
   }
 
   @Override
@@ -141,7 +152,7 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public Optional<Relation> successorOf(RelationId origin) {
-    return byId.values().stream()
+    return entries.byId.values().stream()
         .filter(entry -> entry.versions().endOf(origin).isPresent())
         .map(Entry::relation)
         .findFirst();
@@ -149,10 +160,10 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public List<Relation> relations() {
-    List<Relation> known = relations;
+    List<Relation> known = entries.relations;
     if (known == null) {
       known = listRelations();
-      relations = known;
+      entries.relations = known;
     }
     return known;
   }
@@ -160,14 +171,24 @@ public final class CatalogVersion implements Catalog {
   @Override
   @SuppressWarnings("ReferenceEquality") // Comparing two plans would cost more than it saves.
   public List<RelationId> scannedBy(Relation.View view) {
-    Entry entry = byId.get(view.id());
+    Entry entry = entries.byId.get(view.id());
     return entry != null && entry.relation() == view
         ? entry.scanned()
         : Catalog.super.scannedBy(view);
   }
 
+  @Override
+  public List<Relation.Table> tables() {
+    List<Relation.Table> known = entries.tables;
+    if (known == null) {
+      known = Catalog.super.tables();
+      entries.tables = known;
+    }
+    return known;
+  }
+
   private List<Relation> listRelations() {
-    return byId.entrySet().stream()
+    return entries.byId.entrySet().stream()
         .filter(pair -> pair.getKey().equals(pair.getValue().relation().id()))
         .map(pair -> pair.getValue().relation())
         .toList();
@@ -233,7 +254,7 @@ public final class CatalogVersion implements Catalog {
 
   /** Whether an origin is gone, as opposed to present or yet to be created. */
   public boolean isDropped(RelationId id) {
-    return id.number() <= lastNumber && !byId.containsKey(id);
+    return id.number() <= lastNumber && !entries.byId.containsKey(id);
   }
 
   int lastNumber() {
@@ -256,8 +277,7 @@ public final class CatalogVersion implements Catalog {
         PastVersions.beyondLimits(relations().stream().map(this::queryVersions).toList());
     CatalogVersion next =
         new CatalogVersion(
-            new LinkedHashMap<>(),
-            new HashMap<>(),
+            new Entries(Map.of(), Map.of()),
             lastNumber,
             tableDates,
             access,
@@ -278,8 +298,8 @@ public final class CatalogVersion implements Catalog {
   /** See {@link Leftovers}. */
   CatalogVersion withoutPastVersions() {
     CatalogVersion next = without(List.of());
-    next.byId.clear();
-    next.byName.clear();
+    next.entries.byId.clear();
+    next.entries.byName.clear();
     for (Relation kept : Leftovers.mended(relations())) {
       Entry entry = entry(kept.id());
       next.put(
@@ -315,8 +335,7 @@ public final class CatalogVersion implements Catalog {
   static CatalogVersion read(WireReader in, Level level, Numbering numbering) {
     CatalogVersion catalog =
         new CatalogVersion(
-            new LinkedHashMap<>(),
-            new HashMap<>(),
+            new Entries(Map.of(), Map.of()),
             in.readInt(),
             TableDates.read(in),
             Access.read(in),
@@ -341,8 +360,7 @@ public final class CatalogVersion implements Catalog {
   /** This catalog, in which the numbers up to that of a relation are taken. */
   CatalogVersion reserving(Relation numbered) {
     return new CatalogVersion(
-        byId,
-        byName,
+        entries,
         Math.max(lastNumber, numbered.id().number()),
         tableDates,
         access,
@@ -379,16 +397,16 @@ public final class CatalogVersion implements Catalog {
   /** With a table as it is from {@code version} on. It keeps its place, and its id. */
   CatalogVersion altered(Relation.Table table, long version) {
     CatalogVersion next = without(List.of());
-    next.byId.put(table.id(), new Entry(table, queryVersions(table)));
-    next.byName.remove(require(table.id()).name());
-    next.byName.put(table.name(), table);
+    next.entries.byId.put(table.id(), new Entry(table, queryVersions(table)));
+    next.entries.byName.remove(require(table.id()).name());
+    next.entries.byName.put(table.name(), table);
     return next.with(tableDates.with(table, version).alteredAt(version));
   }
 
   /** With all its relations as a migration of one has left them, under the same ids. */
   CatalogVersion migrated(Relation old, List<Relation> relations, long version) {
     CatalogVersion next = without(List.of());
-    next.byName.remove(old.name());
+    next.entries.byName.remove(old.name());
     relations.forEach(relation -> next.put(new Entry(relation, queryVersions(relation))));
     return next.with(tableDates.with(migrations().after(old, this)).alteredAt(version));
   }
@@ -517,32 +535,32 @@ public final class CatalogVersion implements Catalog {
   /** The relations of a draft or of a prepared commit have numbers of their own. */
   CatalogVersion numberingFrom(int number) {
     return new CatalogVersion(
-        byId, byName, number - 1, tableDates, access, connectors, level, numbering, uncommitted);
+        entries, number - 1, tableDates, access, connectors, level, numbering, uncommitted);
   }
 
   private CatalogVersion withUncommitted(OpenTransactions others) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, connectors, level, numbering, others);
+        entries, lastNumber, tableDates, access, connectors, level, numbering, others);
   }
 
   CatalogVersion with(Level newer) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, connectors, newer, numbering, uncommitted);
+        entries, lastNumber, tableDates, access, connectors, newer, numbering, uncommitted);
   }
 
   CatalogVersion with(Numbering next) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, connectors, level, next, uncommitted);
+        entries, lastNumber, tableDates, access, connectors, level, next, uncommitted);
   }
 
   CatalogVersion with(Access other) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, other, connectors, level, numbering, uncommitted);
+        entries, lastNumber, tableDates, other, connectors, level, numbering, uncommitted);
   }
 
   CatalogVersion with(Connectors others) {
     return new CatalogVersion(
-        byId, byName, lastNumber, tableDates, access, others, level, numbering, uncommitted);
+        entries, lastNumber, tableDates, access, others, level, numbering, uncommitted);
   }
 
   CatalogVersion with(Signatures others) {
@@ -551,14 +569,13 @@ public final class CatalogVersion implements Catalog {
 
   private CatalogVersion with(TableDates dates) {
     return new CatalogVersion(
-        byId, byName, lastNumber, dates, access, connectors, level, numbering, uncommitted);
+        entries, lastNumber, dates, access, connectors, level, numbering, uncommitted);
   }
 
   CatalogVersion without(Collection<Relation> dropped) {
     CatalogVersion next =
         new CatalogVersion(
-            new LinkedHashMap<>(byId),
-            new HashMap<>(byName),
+            new Entries(entries.byId, entries.byName),
             lastNumber,
             tableDates,
             access,
@@ -568,9 +585,9 @@ public final class CatalogVersion implements Catalog {
             uncommitted);
     TableDates dates = tableDates;
     for (Relation relation : dropped) {
-      next.byId.remove(relation.id());
-      next.byId.remove(relation.origin());
-      next.byName.remove(relation.name());
+      next.entries.byId.remove(relation.id());
+      next.entries.byId.remove(relation.origin());
+      next.entries.byName.remove(relation.name());
       dates = dates.without(relation);
     }
     return next.with(dates);
@@ -578,9 +595,9 @@ public final class CatalogVersion implements Catalog {
 
   /** Only on a catalog that nobody else has yet. */
   private void put(Entry entry) {
-    byId.put(entry.relation().id(), entry);
-    byId.put(entry.relation().origin(), entry);
-    byName.put(entry.relation().name(), entry.relation());
+    entries.byId.put(entry.relation().id(), entry);
+    entries.byId.put(entry.relation().origin(), entry);
+    entries.byName.put(entry.relation().name(), entry.relation());
   }
 
   private Optional<Relation> lookUp(RelationId id) {
@@ -588,7 +605,7 @@ public final class CatalogVersion implements Catalog {
   }
 
   private @Nullable Entry entryOrNull(RelationId id) {
-    return HiddenTables.has(id) ? HIDDEN.get(id) : byId.get(id);
+    return HiddenTables.has(id) ? HIDDEN.get(id) : entries.byId.get(id);
   }
 
   private Entry entry(RelationId id) {
@@ -601,7 +618,7 @@ public final class CatalogVersion implements Catalog {
 
   /** The error for a reader of a relation that has been replaced or dropped. */
   public SqlException whyGone(RelationId id) {
-    return byId.values().stream()
+    return entries.byId.values().stream()
         .filter(entry -> entry.versions().entries().stream().anyMatch(past -> past.id().equals(id)))
         .findFirst()
         .map(entry -> Violations.replaced(entry.relation().name()))

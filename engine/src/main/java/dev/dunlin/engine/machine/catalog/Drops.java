@@ -1,5 +1,10 @@
 package dev.dunlin.engine.machine.catalog;
 
+import dev.dunlin.plan.Readers;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -49,7 +54,15 @@ public final class Drops {
     // A plain view may be older than what it reads, so go on until a pass finds nothing.
     for (int count = 0; count < doomed.size(); ) {
       count = doomed.size();
+      Set<String> names = doomed.values().stream().map(Relation::name).collect(Collectors.toCollection(HashSet::new));
       for (Relation relation : catalog.relations()) {
+        if (relation instanceof Relation.View view
+            && !Readers.namesAny(view, names)
+            && Collections.disjoint(doomed.keySet(), view.plainViews())
+            && Collections.disjoint(doomed.keySet(), catalog.scannedBy(view))) {
+          // That is nearly every view, and quicker to find than its inputs.
+          continue;
+        }
         Optional<RelationId> needed =
             inputs(relation, catalog).stream().filter(doomed::containsKey).findFirst();
         if (needed.isPresent() && !doomed.containsKey(relation.id())) {
@@ -63,6 +76,7 @@ public final class Drops {
                 relation.kind().words() + " " + relation.name());
           }
           doomed.put(relation.id(), relation);
+          names.add(relation.name());
         }
       }
     }

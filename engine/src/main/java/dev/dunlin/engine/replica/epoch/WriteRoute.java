@@ -271,8 +271,7 @@ public final class WriteRoute {
     if (catalog != searched) {
       searched = catalog;
       tables =
-          catalog.relations().stream()
-              .filter(Relation.Table.class::isInstance)
+          catalog.tables().stream()
               .map(Relation::id)
               .toList();
     }

@@ -1,5 +1,7 @@
 package dev.dunlin.plan.access;
 
+import java.util.Iterator;
+import java.util.HashSet;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
@@ -267,6 +269,35 @@ public final class Access {
     return List.copyOf(relations.keySet());
   }
 
+  boolean hasRightsOn(String relation) {
+    return relations.containsKey(relation);
+  }
+
+  /** The names of the relations whose rights differ. */
+  Set<String> withOtherRightsThanIn(Access other) {
+    Set<String> names = new HashSet<>();
+    Iterator<Map.Entry<String, Rights>> theirs = other.relations.entrySet().iterator();
+    Map.Entry<String, Rights> next = theirs.hasNext() ? theirs.next() : null;
+    // Both are sorted, so one pass finds them with no lookup.
+    for (Map.Entry<String, Rights> own : relations.entrySet()) {
+      boolean isSame = false;
+      while (next != null && next.getKey().compareTo(own.getKey()) <= 0) {
+        isSame = next.equals(own);
+        if (!isSame) {
+          names.add(next.getKey());
+        }
+        next = theirs.hasNext() ? theirs.next() : null;
+      }
+      if (!isSame) {
+        names.add(own.getKey());
+      }
+    }
+    if (next != null) {
+      names.addAll(other.relations.tailMap(next.getKey()).keySet());
+    }
+    return names;
+  }
+
   /** With the position of a change, for each reader and power that it has added. */
   Access dated(Access before, long version) {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
@@ -334,8 +365,10 @@ public final class Access {
 
   Access withRights(List<String> names, UnaryOperator<Rights> change) {
     SortedMap<String, Rights> next = new TreeMap<>(relations);
-    names.forEach(name -> next.put(name, change.apply(rights(name))));
-    next.values().removeIf(Rights.NONE::equals);
+    for (String name : names) {
+      Rights changed = change.apply(rights(name));
+      next.compute(name, (_, _) -> changed.equals(Rights.NONE) ? null : changed);
+    }
     return new Access(users, next, lastId, droppedNames, schemas, comments, policies);
   }
 

@@ -1,5 +1,9 @@
 package dev.dunlin.plan.access;
 
+import dev.dunlin.core.Lists;
+import dev.dunlin.plan.Readers;
+import dev.dunlin.plan.CatalogChange;
+import java.util.Set;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Relation;
@@ -50,7 +54,7 @@ public final class OpenedRelations {
     Access access = after.access();
     boolean hasSameUsers = before.access().users().equals(access.users());
     SortedMap<String, Openings> changed = new TreeMap<>();
-    for (String name : access.relationNames()) {
+    for (String name : hasSameUsers ? touched(before, after) : access.relationNames()) {
       Relation relation = after.find(name).orElse(null);
       if (relation == null) {
         continue;
@@ -80,6 +84,18 @@ public final class OpenedRelations {
                       : rights.openings().of(user.id())));
     }
     return changed.isEmpty() ? access : access.withOpenings(changed);
+  }
+
+  /** Those with rights whose way may differ, if the users are the same. */
+  private static List<String> touched(Catalog before, Catalog after) {
+    Access access = after.access();
+    if (!before.access().schemas().equals(access.schemas()) || before.level() != after.level()) {
+      return access.relationNames();
+    }
+    Set<String> names = access.withOtherRightsThanIn(before.access());
+    CatalogChange change = CatalogChange.between(before, after);
+    Lists.concat(change.gone(), change.come()).forEach(relation -> names.add(relation.name()));
+    return Readers.withAllNaming(names, after).stream().filter(access::hasRightsOn).toList();
   }
 
   /** The others need a new grant, which has its own date. */

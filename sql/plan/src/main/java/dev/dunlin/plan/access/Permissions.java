@@ -179,16 +179,7 @@ public final class Permissions {
    * the inputs of its new query.
    */
   public void checkGivesNothingAway(Relation view) {
-    Set<String> reached = new HashSet<>(Set.of(view.name()));
-    for (boolean grows = true; grows; ) {
-      grows = false;
-      for (Relation other : catalog.relations()) {
-        if (Readers.inputsOf(other).stream().anyMatch(input -> reached.contains(input.name()))) {
-          grows |= reached.add(other.name());
-        }
-      }
-    }
-    for (String name : reached) {
+    for (String name : Readers.withAllNaming(Set.of(view.name()), catalog)) {
       Access.Rights rights = catalog.access().rights(name);
       if (rights.grants().keySet().stream()
               .anyMatch(id -> rights.letsRead(id) && !readsInputs(id, view))
