@@ -31,6 +31,7 @@ final class ReadGateway implements DatabaseReads {
   private final GatewayContext context;
   private final GatewayState state;
   private final Reads reads;
+  private final SharedCalls<Answer> confirmations;
   private final Feeds feeds;
   private final ScatterGather scatterGather;
   private final HistoryReads history;
@@ -45,6 +46,7 @@ final class ReadGateway implements DatabaseReads {
     this.context = context;
     this.state = state;
     this.reads = reads;
+    confirmations = new SharedCalls<>(context.eventLoop, this::readNothing);
     this.feeds = feeds;
     this.scatterGather = scatterGather;
     this.history = history;
@@ -66,10 +68,8 @@ final class ReadGateway implements DatabaseReads {
 
   @Override
   public CompletableFuture<Catalog> confirmCatalog() {
-    Query nothing =
-        new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
     CompletableFuture<Answer> answered = new CompletableFuture<>();
-    context.eventLoop.execute(() -> reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered));
+    context.eventLoop.execute(() -> confirmations.ask(answered));
     return answered.thenCombine(
         catchUp(false),
         (answer, _) -> {
@@ -78,6 +78,12 @@ final class ReadGateway implements DatabaseReads {
           }
           return catalog();
         });
+  }
+
+  private void readNothing(CompletableFuture<Answer> answered) {
+    Query nothing =
+        new Query(new Rel.Values(List.of(), List.of()), List.of(), List.of(), 0, Long.MAX_VALUE);
+    reads.start(nothing, 0, !mayAllOwnersBeOut(), false, answered);
   }
 
   /**

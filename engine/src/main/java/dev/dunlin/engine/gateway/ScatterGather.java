@@ -1,5 +1,9 @@
 package dev.dunlin.engine.gateway;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.LongColumn;
@@ -93,6 +97,12 @@ final class ScatterGather {
   private final GatewayContext gatewayContext;
   private final Map<Long, Gather> open = new LinkedHashMap<>();
 
+  /** The open questions, but for the queries that have been found to be long. */
+  private final Set<Gather> counted = new HashSet<>();
+
+  /** The queries among those, the oldest first. */
+  private final SequencedSet<Gather> youngQueries = new LinkedHashSet<>();
+
   /** On a guest, whose questions outlive its session on the shards. The oldest comes first. */
   private final Deque<Withdrawn> withdrawn = new ArrayDeque<>();
 
@@ -106,16 +116,13 @@ final class ScatterGather {
 
   /** Long queries do not count, or a crowd of them would keep everybody else's reads out. */
   boolean hasRoom() {
-    if (open.size() < OPEN_MAX) {
-      return true;
+    if (counted.size() >= OPEN_MAX) {
+      long longSinceMillis = gatewayContext.nowMillis() - LONG_MILLIS;
+      while (!youngQueries.isEmpty() && youngQueries.getFirst().askedAtMillis <= longSinceMillis) {
+        counted.remove(youngQueries.removeFirst());
+      }
     }
-    long longSinceMillis = gatewayContext.nowMillis() - LONG_MILLIS;
-    return open.values().stream()
-            .filter(gather ->
-                gather.askedAtMillis > longSinceMillis
-                    || !(gather.question instanceof Question.Rows))
-            .count()
-        < OPEN_MAX;
+    return counted.size() < OPEN_MAX;
   }
 
   /** Goes on counting an answer against the node's memory, until {@code used} completes. */
@@ -143,6 +150,10 @@ final class ScatterGather {
         new Gather(
             version, question, homes, gatewayContext.nowMillis(), done, failed, newAllowance());
     open.put(ticket, gather);
+    counted.add(gather);
+    if (question instanceof Question.Rows) {
+      youngQueries.add(gather);
+    }
     send(ticket, gather);
     return ticket;
   }
@@ -306,6 +317,8 @@ final class ScatterGather {
   private @Nullable Gather close(long ticket) {
     Gather gather = open.remove(ticket);
     if (gather != null) {
+      counted.remove(gather);
+      youngQueries.remove(gather);
       held.add(-gather.allowance.takenBytes());
     }
     return gather;

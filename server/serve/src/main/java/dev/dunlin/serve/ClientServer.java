@@ -1,5 +1,6 @@
 package dev.dunlin.serve;
 
+import dev.dunlin.serve.login.Turnstile;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.disk.MemoryScratch;
@@ -63,7 +64,8 @@ public final class ClientServer {
     Sharing sharing =
         new Sharing(
             new SharedFeeds(memory, monitor.subscriberCount(), System::nanoTime),
-            new SharedLookups(database));
+            new SharedLookups(database),
+new Turnstile(Runtime.getRuntime().availableProcessors()));
     postgres = new PostgresServer(logins, clientMemory, sharing, new Seats(seats));
     http = new HttpServer(monitor, logins, clientMemory, sharing, new Seats(seats), hosts);
   }

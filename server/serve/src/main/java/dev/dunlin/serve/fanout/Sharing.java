@@ -1,4 +1,5 @@
 package dev.dunlin.serve.fanout;
 
+import dev.dunlin.serve.login.Turnstile;
 /** What all of a node's filtered subscribers share. */
-public record Sharing(SharedFeeds feeds, SharedLookups lookups) {}
+public record Sharing(SharedFeeds feeds, SharedLookups lookups, Turnstile turnstile) {}

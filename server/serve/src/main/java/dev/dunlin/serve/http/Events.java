@@ -93,6 +93,7 @@ final class Events implements Replies {
         sessions
             .open(exchange, parameters, this, this::breakSilence)
             .allowingSubscribe(sessions.sharing())) {
+      sessions.sharing().turnstile().pass(sessions.principal());
       String sql = "SUBSCRIBE " + Catalogs.sqlName(relation, sessions.database()) + options;
       SqlException error =
           Attempt.errorOf(() -> new SimpleQuery(session, Command.parse(sql)).run()).orElseThrow();

@@ -135,6 +135,8 @@ public final class PostgresServer {
       sessionsByKey.put(key, session);
       backend.backendKeyData(key);
       session.ready();
+      // After the login, for which a client may have little patience.
+      sharing.turnstile().pass(principal);
 
       new Conversation(session, frontend, backend, memory).run();
     } finally {
