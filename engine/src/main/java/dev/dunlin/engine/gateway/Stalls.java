@@ -73,6 +73,10 @@ final class Stalls {
     return recoveredAt > 0 || nowMillis - movedAtMillis > STALL_MILLIS_MIN;
   }
 
+  boolean standsStill(long nowMillis, long forMillis) {
+    return nowMillis - movedAtMillis > forMillis;
+  }
+
   private long stallMillis(long nowMillis) {
     return Math.max(
         isOn(nowMillis) ? nowMillis - movedAtMillis : 0,

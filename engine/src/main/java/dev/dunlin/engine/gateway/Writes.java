@@ -40,6 +40,11 @@ final class Writes {
   private record Paused(PendingWrite write, Runnable step) {}
 
   private final GatewayContext gatewayContext;
+  private static final long STORM_MILLIS = 250;
+
+  /** So many overlap anyway, when all views keep up. */
+  private static final int STORM_EPOCHS = 3;
+
   private final WriteAdmission writeAdmission;
   final Registrations registrations;
   private final Shedding shedding = new Shedding();
@@ -256,6 +261,10 @@ final class Writes {
         && !cluster.isBehindWithCheckpoints()) {
       awaitedCheckpointAtMillis = now;
     }
+    if (cluster != null && isInStorm(cluster, now)) {
+      writeAdmission.allowBacklog(now);
+      admit();
+    }
     for (PendingWrite write : List.copyOf(pending)) {
       askForDiskRoom(write, cluster);
       if (hasWaitedTooLong(gatewayContext, write.movedAtMillis)) {
@@ -279,6 +288,17 @@ final class Writes {
       }
     }
     reviewQueue();
+  }
+
+  /**
+   * Whether some views are busy with a few rows of one version, as with a correction that revises a
+   * million joined rows, while the tables go on. Holding fresh writes back would not shorten that,
+   * and would delay the views that do not read it.
+   */
+  private boolean isInStorm(Cluster cluster, long nowMillis) {
+    return stalls.standsStill(nowMillis, STORM_MILLIS + graceMillis())
+        && cluster.finishedFor(List.of()) > cluster.finished() + STORM_EPOCHS
+        && writeAdmission.hasFewRowsThrough(cluster.finished() + 1, nowMillis);
   }
 
   /** Large writes that have begun take turns with new ones, so that neither starves. */

@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.ChangeOp;
@@ -67,23 +68,11 @@ class StallCasesTest {
 
   @Test
   void otherViewsPassTheCorrectionOfACardThatHasAHundredThousandPayments() {
-    for (int rule = 0; rule < 4; rule++) {
-      console.define(
-          database,
-          VIEW
-              + "rule%1$d AS SELECT country, count(*) FROM payments JOIN cards USING (card) WHERE id >= %1$d GROUP BY 1"
-                  .formatted(rule));
-    }
-    write("INSERT INTO cards VALUES (1, 10), (2, 10)");
-    fillPayments();
+    defineRulesOverOneCard();
     List<Changes> other = follow("other");
     List<Changes> touched = follow("rule0");
 
-    var _ =
-        console.startWrite(
-            database,
-            ++sequence,
-            "INSERT INTO cards VALUES (1, 20) ON CONFLICT (card) DO UPDATE SET country = excluded.country");
+    startCorrection();
     tickUntil(() -> !withRows(touched).isEmpty());
     Changes storm = withRows(touched).getFirst();
     assertThat(other.getLast().version()).isGreaterThan(storm.version() + EPOCHS_AHEAD);
@@ -92,6 +81,32 @@ class StallCasesTest {
                 .mapToObj(row -> storm.ops().get(row) + " " + storm.rows().row(row)))
         .as("the whole storm in one version")
         .containsExactlyInAnyOrder("DELETE [10, 100000]", "INSERT [20, 100000]");
+  }
+
+  @Test
+  void freshWritesAreSavedAllThroughALongCorrection() {
+    defineRulesOverOneCard();
+    fillPayments();
+    fillPayments();
+    List<Changes> touched = follow("rule0");
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+
+    startCorrection();
+    while (withRows(touched).isEmpty()) {
+      console.scheduler.runFor(100_000);
+      long first = 1_000_000L * (writes.size() + 1);
+      writes.add(
+          console.startWrite(
+              database,
+              ++sequence,
+              LongStream.range(first, first + WRITE_ROWS)
+                  .mapToObj("(%d, '')"::formatted)
+                  .collect(Collectors.joining(", ", "INSERT INTO ticks VALUES ", ""))));
+    }
+
+    assertThat(writes).as("more than a node lets in at once").hasSizeGreaterThan(15);
+    assertThat(writes.subList(0, writes.size() - 5))
+        .allMatch(write -> write.state() == Future.State.SUCCESS);
   }
 
   @Test
@@ -190,6 +205,26 @@ class StallCasesTest {
   }
 
   /** All are of card 1. */
+  private void defineRulesOverOneCard() {
+    for (int rule = 0; rule < 4; rule++) {
+      console.define(
+          database,
+          VIEW
+              + "rule%1$d AS SELECT country, count(*) FROM payments JOIN cards USING (card) WHERE id >= %1$d GROUP BY 1"
+                  .formatted(rule));
+    }
+    write("INSERT INTO cards VALUES (1, 10), (2, 10)");
+    fillPayments();
+  }
+
+  private void startCorrection() {
+    var _ =
+        console.startWrite(
+            database,
+            ++sequence,
+            "INSERT INTO cards VALUES (1, 20) ON CONFLICT (card) DO UPDATE SET country = excluded.country");
+  }
+
   private void fillPayments() {
     for (int done = 0; done < PAYMENTS; done += WRITE_ROWS) {
       write(
