@@ -100,12 +100,16 @@ public final class Principal {
       isAnonymous = false;
       name = claimed;
       if (!claimed.equals(User.ADMIN.name())) {
+        knowsAllUsers = () -> false;
+        lookUpName(false);
+      }
+      // Asking the cluster takes every shard, and HTTP gives a name with each request.
+      if (knowsAllUsers != null) {
         CompletableFuture<?> confirming = startConfirming.get();
         knowsAllUsers = () -> confirming.state() == Future.State.SUCCESS;
         // Otherwise a session that stays idle would be judged by the users of a later time.
         var _ = confirming.thenRun(() -> lookUpName(false));
       }
-      lookUpName(false);
     }
   }
 

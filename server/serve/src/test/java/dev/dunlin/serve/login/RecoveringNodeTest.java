@@ -1,5 +1,6 @@
 package dev.dunlin.serve.login;
 
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,6 +63,14 @@ class RecoveringNodeTest {
   void aUserWhomTheClusterKnowsHasOnlyItsOwnRights() {
     assertThatThrownBy(() -> connect("ann", this::catchUp).check(Privilege.INSERT, TABLE))
         .hasMessageContaining("permission denied");
+  }
+
+  @Test
+  void aNameThatTheNodeKnowsCostsNoQuestion() {
+    catchUp();
+    Principal ann = Principal.anonymous(() -> known, () -> fail("confirmed"));
+    ann.takeName("ann", () -> fail("asked"));
+    assertThat(ann.id()).isNotEqualTo(User.ADMIN.id());
   }
 
   @Test
