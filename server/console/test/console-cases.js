@@ -182,7 +182,7 @@ visit("a subscription takes a condition, whatever its strings hold", "sql", asyn
   await run(page, "SUBSCRIBE sales /* mine */ WHERE shop IN ('A -- ;', $$ after 1$$) -- only\n WITH (cause);");
   await badge(page, "live").waitFor();
   await sql("INSERT INTO sales VALUES (3, 'b'), (4, ' after 1')");
-  await page.getByRole("cell", { name: "4" }).waitFor();
+  await page.getByRole("cell", { name: "4", exact: true }).waitFor();
   assert.deepEqual(await page.locator(".result td:first-child").allInnerTexts(), ["1", "4"]);
   await run(page, "SUBSCRIBE sales WHERE typo = 1");
   await page.getByText('column "typo" does not exist').waitFor();
@@ -199,17 +199,16 @@ visit("a change that comes just after another is drawn with no further event", "
   const site = createServer((_, response) => {
     response.writeHead(200, { "Content-Type": "text/event-stream" }).write(columns + version(1) + version(2));
   }).listen(0, "127.0.0.1");
+  site.unref();
   await once(site, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (site.address());
   await page.route("**/v1/subscribe/*", (route) => route.continue({ url: `http://127.0.0.1:${port}/` }));
   await page.clock.install({ time: 0 });
   await page.clock.pauseAt(1_000_000);
   await run(page, "SUBSCRIBE spend");
-  await page.getByRole("cell", { name: "1" }).waitFor();
+  await page.getByRole("cell", { name: "1", exact: true }).waitFor();
   await page.clock.runFor(400);
-  await page.getByRole("cell", { name: "2" }).waitFor();
-  site.closeAllConnections();
-  site.close();
+  await page.getByRole("cell", { name: "2", exact: true }).waitFor();
 });
 
 visit("a large answer is cut, and a large snapshot is taken in between frames", "sql", async (page) => {

@@ -1,5 +1,14 @@
 package dev.dunlin.node.postgres;
 
+import dev.dunlin.backup.Place;
+import dev.dunlin.node.TestCluster;
+import dev.dunlin.backup.Restore;
+import dev.dunlin.backup.Backup;
+import java.util.Optional;
+import java.util.Map;
+import java.sql.DriverManager;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static dev.dunlin.node.postgres.SqlCluster.number;
 import static dev.dunlin.node.postgres.SqlCluster.rows;
 import static dev.dunlin.node.postgres.SqlCluster.run;
@@ -209,6 +218,39 @@ class RolesTest {
     // An idle subscription's progress rows are a second apart.
     for (int fetch = 0; fetch < 3; fetch++) {
       assertThat(rows(ann, "FETCH 1 c")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aRestoreKeepsAllOfThat(@TempDir Path directory) throws Exception {
+    run(
+        admin,
+        """
+        ALTER ROLE staff SET max_views = 1;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA lab GRANT SELECT ON TABLES TO analysts\
+        """);
+    run(
+        ann,
+        "CREATE MATERIALIZED VIEW lab.hers WITH (on_error = 'skip') AS SELECT 1 / (n - 1) FROM lab.pay");
+    run(admin, "ALTER MATERIALIZED VIEW lab.hers SET (protected)");
+    try (Place place = Place.of(directory.resolve("backup").toString(), Map.of());
+        TestCluster next = TestCluster.start(directory.resolve("new"), 3)) {
+      var _ = Backup.run(CLUSTER.nodes().addresses(), Optional.empty(), place, _ -> {});
+      var _ = Restore.run(next.addresses(), Optional.empty(), place, _ -> {});
+      try (Connection restored =
+          DriverManager.getConnection(
+              "jdbc:postgresql://127.0.0.1:%d/shop?user=ann".formatted(next.port(0)))) {
+        assertThat(rows(restored, "TABLE lab.hers")).isEmpty();
+        for (String read :
+            List.of(
+                "TABLE lab.pay",
+                "TABLE dunlin.members",
+                "TABLE dunlin.limits",
+                "TABLE dunlin.default_grants",
+                "SELECT name FROM dunlin.queries WHERE protected")) {
+          assertThat(rows(restored, read)).isNotEmpty().isEqualTo(rows(ann, read));
+        }
+      }
     }
   }
 }
