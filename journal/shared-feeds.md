@@ -48,7 +48,7 @@ A user who may not read the view's tables used to get her snapshot from all of t
 Each subscriber still began with a subscription of its own, which it held during its lookup. We took that for a small, constant cost. It passed with 9,000 on three nodes, and failed with 16,265 on five: see below.
 A profile of a smaller crowd showed the event loop asking, for each waiting subscriber at each tick, whether there was room for its question. And by reading the code we found worse. After a lookup that took over 128 versions, each subscriber's own subscription was too far behind for the next to join, so each became a feed.
 
-Now a shared lookup opens one subscription for all its sharers, and a subscriber that is far behind its snapshot resumes from there. **We did not confirm that these were the causes on five nodes, nor run that size again.**
+Now a shared lookup opens one subscription for all its sharers, and a subscriber that is far behind its snapshot resumes from there. With both, 40,000 on five nodes had exact copies. We did not find out which of the two that owes more to.
 
 ## Measured
 
@@ -71,8 +71,22 @@ With the nodes and their clients on four cores of a very busy machine, each row 
 | 9,000 on three nodes, as a user with only the view | 10,000 | 102 | 72 | 4,160 | 2,538 | 2.11 | 2.17 |
 | 11,000 on five nodes | 10,000 | 170 | 154 | 6,757 | 1,538 | 3.05 | 3.28 |
 
-The cores include compiling, which was still falling. So the dashboards' steady cost is within the noise here. **A crowd that connects still delays the rule by seconds** on cores so full: logins and statements are not paced, and queue with the rule's own session.
-The goal of 40,000 subscribers on five nodes is not measured.
+The cores include compiling, which was still falling. So the dashboards' steady cost is within the noise here.
+
+## 40,000, and their crowd
+
+Each protocol had a sixth of the open-file limit, so 20,000 files allowed 16,265 subscribers on five nodes. The three protocols now draw on one half together, and the same limit allows 43,000.
+These runs had five nodes of four cores, alone on 32, at 100,000 payments a second, with phases of 8 s. All 40,000 copies were exact in each, and no write was refused. The third subscribed as a user with only the view.
+
+| | rule's p99 alone, ms | beside them | while all connect | while 10,000 reconnect |
+|---|---|---|---|---|
+| before the crowd was paced | 42, 38, 44 | 48, 51, 55 | 2,586, 1,892, 7,567 | 1,008, 1,437, 1,600 |
+
+We had blamed the crowd's delay on subscribers that asked for room. A profile showed *reads* doing so. Each login and each `SUBSCRIBE` confirmed the catalog by a question to every shard, and each answer made the node walk all waiting reads, and for each of those all open questions.
+Confirmations are now shared once four are under way, and the count of open questions is kept. With 9,000 on three nodes and four busy cores, that alone took the rule's p99 from 4,546 to 2,350 ms while all connected, and from 2,175 to 705 while they reconnected. That is one run each.
+
+The rest is plain work, about a millisecond for each start, on threads that outrank the shards' workers. So a `Turnstile` lets each role start 150 sessions a second for each core.
+A bound on starts that run at once was only argued: a start mostly waits, so that would not bound its CPU.
 
 ## What is left
 
@@ -80,5 +94,5 @@ The goal of 40,000 subscribers on five nodes is not measured.
 - A condition with no `=` or `IN` on a plain column, such as a range or an `OR`, still costs a test of every change.
 - A subscriber with no `WHERE` has its own subscription. It is given all that it costs, but an idle one is still touched for each version.
 - Each node still receives all of the view's changes.
-- A protocol takes a sixth of the open-file limit, and one connection for each MiB of heap. So 8,000 subscribers on a node need 48,000 files and 8 GiB.
+- A node takes one connection for each MiB of heap. So 8,000 subscribers on it need 8 GiB, and 18,400 open files.
 - The simulator does not run this code, which has threads. `SharedFeedsTest` checks each copy at each version against a scripted table, with heaps so small that taps overflow. `FilteredSubscribersTest` has the migrations, replaces, retention and failover.

@@ -58,3 +58,15 @@ It scanned both results in one turn: 1.4 s over 5 million payments, on three nod
 there are also 32 rounds, and the difference has a route of its own. The longest wait is now 228 ms, but on five nodes of 4 cores, so the two do not compare well.
 
 Building the difference as an operator beside the new version would make the switch instant. It was only argued. Whether a view is watched may not affect the plan, so every replace would pay, in memory too.
+
+## Fresh writes during a long storm
+
+Epochs went on past a storm, but admission counted a row until *every* view had it. So a node stopped letting writes in after about a second, and the views that do not read the join starved with the others.
+
+| option | |
+|---|---|
+| count a row only until the tables have it | Only argued. A true overload of a join would then have no bound but memory |
+| **treat a storm like the backlog of a failover** | Built. A node lets in nine times its bound, within the same limits on bytes, and learns nothing from those waits |
+
+A storm is a version that has stood for 250 ms while the tables are over three epochs ahead, if this node gave it few rows and has had no overload for 30 s. The last two keep a true overload from getting the larger bound.
+In `StallCasesTest`, a correction of 300,000 payments lasts 3.3 s, and a write of 5,000 rows comes every 100 ms. Without the rule 8 of 33 were saved by its end, and with it 33 of 34.

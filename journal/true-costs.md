@@ -33,4 +33,4 @@ That view ran beside 51 cheap ones on four nodes, which shared four busy cores, 
 
 - Index probes, copies and plain arithmetic are still divided equally among an operator's views.
 - The input that an unwatched operator puts off is stored outside any meter, and so is charged to nobody. Nor are one-off queries, and the last steps of a view that is only read.
-- Nothing acts on these figures yet. To suspend the view that is furthest over its owner's share, a shard's owner would propose that from `recentNanosPerSecond`, and the log would decide.
+- [Shares](shares.md) act on these figures.

@@ -22,7 +22,10 @@ JOIN = "FROM payments JOIN cards USING (card_id)"
 VIEWS = [
     f"SELECT tier, status, count(*) {JOIN} GROUP BY 1, 2",
     *(f"SELECT tier, merchant_id, sum(amount), max(amount) {JOIN} WHERE amount > {n} GROUP BY 1, 2" for n in range(4)),
-    *(f"SELECT tier, event_time, count(DISTINCT merchant_id) {JOIN} WHERE amount > {n} GROUP BY 1, 2" for n in range(4)),
+    *(
+        f"SELECT tier, event_time, count(DISTINCT merchant_id) {JOIN} WHERE amount > {n} GROUP BY 1, 2"
+        for n in range(4)
+    ),
 ]
 
 

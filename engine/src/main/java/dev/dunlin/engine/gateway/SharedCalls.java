@@ -1,10 +1,11 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
 /**
  * Lets a crowd share a call whose answer is the same for all, as long as it begins after they have
  * asked. A few run at once, so with no crowd nobody waits for another's. Used on the event loop.
@@ -39,7 +40,8 @@ final class SharedCalls<T> {
     var _ =
         shared.whenComplete((answer, failure) -> {
           for (CompletableFuture<T> sharer : sharers) {
-            var _ = failure == null ? sharer.complete(answer) : sharer.completeExceptionally(failure);
+            var _ =
+                failure == null ? sharer.complete(answer) : sharer.completeExceptionally(failure);
           }
           eventLoop.execute(() -> {
             running--;

@@ -36,7 +36,10 @@ final class WriteAdmission {
 
   private static final long WARY_STEP_DIVISOR = 4;
 
-  /** While new owners catch up or a storm lasts, it lets in this many times the learned bound on top of it. */
+  /**
+   * While new owners catch up or a storm lasts, it lets in this many times the learned bound on top
+   * of it.
+   */
   private static final long BACKLOG_FACTOR = 8;
 
   /** A backlog that lasts longer than this is an overload. */
@@ -127,7 +130,8 @@ final class WriteAdmission {
 
   /** Whether neither a recent overload nor the number of its rows can explain a version's delay. */
   boolean hasFewRowsThrough(long version, long nowMillis) {
-    long unfinished = byPosition.headMap(version, true).values().stream().mapToLong(Saved::rows).sum();
+    long unfinished =
+        byPosition.headMap(version, true).values().stream().mapToLong(Saved::rows).sum();
     return cutAtMillis <= nowMillis - WARY_MILLIS && unfinished < rowsMax / 4;
   }
 

@@ -1,11 +1,13 @@
 package dev.dunlin.engine.gateway;
 
-import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SharedCallsTest {
   @Test
   void aCrowdSharesACallThatBeginsAfterItHasAsked() {

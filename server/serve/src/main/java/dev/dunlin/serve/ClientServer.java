@@ -1,6 +1,5 @@
 package dev.dunlin.serve;
 
-import dev.dunlin.serve.login.Turnstile;
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.disk.MemoryScratch;
@@ -18,6 +17,7 @@ import dev.dunlin.serve.http.HttpServer;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Seats;
+import dev.dunlin.serve.login.Turnstile;
 import dev.dunlin.serve.login.Verifier;
 import dev.dunlin.serve.monitor.Monitor;
 import dev.dunlin.serve.postgres.PostgresServer;
@@ -65,7 +65,7 @@ public final class ClientServer {
         new Sharing(
             new SharedFeeds(memory, monitor.subscriberCount(), System::nanoTime),
             new SharedLookups(database),
-new Turnstile(Runtime.getRuntime().availableProcessors()));
+            new Turnstile(Runtime.getRuntime().availableProcessors()));
     postgres = new PostgresServer(logins, clientMemory, sharing, new Seats(seats));
     http = new HttpServer(monitor, logins, clientMemory, sharing, new Seats(seats), hosts);
   }

@@ -2,6 +2,7 @@ package dev.dunlin.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * The relations that may differ between two catalogs, each in its catalog's order. Most definitions
  * take some relations out and add others at the end, and finding those compares only references.

@@ -1,10 +1,10 @@
 package dev.dunlin.plan;
 
-import java.util.HashSet;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.plan.access.Schemas;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -40,7 +40,8 @@ public record UnmaskedRead(String author, List<String> tables) {
 
   /** Whether a view has to be bound again. */
   public static boolean lacksMask(Relation.View view, Catalog catalog) {
-    return !view.text().unmasked().isEmpty() && view.text().unmasked().stream().anyMatch(read -> !read.isAllowed(catalog));
+    return !view.text().unmasked().isEmpty()
+        && view.text().unmasked().stream().anyMatch(read -> !read.isAllowed(catalog));
   }
 
   public boolean isAllowed(Catalog catalog) {

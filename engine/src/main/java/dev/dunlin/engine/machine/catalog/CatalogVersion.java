@@ -93,7 +93,6 @@ public final class CatalogVersion implements Catalog {
   /** Kept, since every statement asks for it. */
   private volatile @Nullable CatalogVersion committed;
 
-
   private CatalogVersion(
       Entries entries,
       int lastNumber,

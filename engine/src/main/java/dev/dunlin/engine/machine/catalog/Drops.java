@@ -1,10 +1,5 @@
 package dev.dunlin.engine.machine.catalog;
 
-import dev.dunlin.plan.Readers;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
@@ -12,14 +7,19 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out what a DROP removes. */
@@ -54,7 +54,10 @@ public final class Drops {
     // A plain view may be older than what it reads, so go on until a pass finds nothing.
     for (int count = 0; count < doomed.size(); ) {
       count = doomed.size();
-      Set<String> names = doomed.values().stream().map(Relation::name).collect(Collectors.toCollection(HashSet::new));
+      Set<String> names =
+          doomed.values().stream()
+              .map(Relation::name)
+              .collect(Collectors.toCollection(HashSet::new));
       for (Relation relation : catalog.relations()) {
         if (relation instanceof Relation.View view
             && !Readers.namesAny(view, names)

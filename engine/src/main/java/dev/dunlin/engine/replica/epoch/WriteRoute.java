@@ -270,10 +270,7 @@ public final class WriteRoute {
   private List<RelationId> tablesOf(Catalog catalog) {
     if (catalog != searched) {
       searched = catalog;
-      tables =
-          catalog.tables().stream()
-              .map(Relation::id)
-              .toList();
+      tables = catalog.tables().stream().map(Relation::id).toList();
     }
     return tables;
   }

@@ -86,8 +86,8 @@ final class Events implements Replies {
     json.takeForm(parameters);
     String where = Optional.ofNullable(parameters.remove("where")).map(Events::where).orElse("");
     String options =
-        where +
-        position.map(Events::after).orElse(beginsAtProgress ? " WITHOUT SNAPSHOT" : "")
+        where
+            + position.map(Events::after).orElse(beginsAtProgress ? " WITHOUT SNAPSHOT" : "")
             + (showsCause ? " WITH (cause)" : "");
     try (Session session =
         sessions
@@ -142,7 +142,9 @@ final class Events implements Replies {
     return text.matches("\\d{1,18}");
   }
 
-  /** A text that closed the parentheses to add clauses or statements would not pass for a SELECT's. */
+  /**
+   * A text that closed the parentheses to add clauses or statements would not pass for a SELECT's.
+   */
   private static String where(String condition) {
     String enclosed = "(" + condition + "\n)";
     if (Command.parse("SELECT " + enclosed).size() != 1) {

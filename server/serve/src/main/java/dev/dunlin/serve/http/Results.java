@@ -1,9 +1,9 @@
 package dev.dunlin.serve.http;
 
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Field;
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.rows.json.JsonCells;
 import dev.dunlin.rows.json.JsonNulls;

@@ -1,10 +1,11 @@
 package dev.dunlin.serve.login;
 
-import java.util.Map;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Paces the starts of sessions and subscriptions. Each takes about a millisecond on threads that
  * outrank the shards' workers, so a crowd that came all at once would hold up every result. Each
@@ -28,7 +29,8 @@ public final class Turnstile {
   /** Blocks until it is this client's turn. */
   public void pass(Principal principal) {
     List<Long> ids = principal.knownIds();
-    long waitNanos = reserve(ids.isEmpty() ? principal.knownId() : ids.getLast(), System.nanoTime());
+    long waitNanos =
+        reserve(ids.isEmpty() ? principal.knownId() : ids.getLast(), System.nanoTime());
     if (waitNanos > 0) {
       new CompletableFuture<>().completeOnTimeout(null, waitNanos, TimeUnit.NANOSECONDS).join();
     }

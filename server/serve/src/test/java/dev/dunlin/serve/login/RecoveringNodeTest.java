@@ -1,8 +1,8 @@
 package dev.dunlin.serve.login;
 
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;

@@ -1,8 +1,10 @@
 package dev.dunlin.serve.login;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TurnstileTest {
   private static final long SECOND = 1_000_000_000;
 

@@ -1,11 +1,11 @@
 package dev.dunlin.plan.access;
 
-import java.util.Iterator;
-import java.util.HashSet;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

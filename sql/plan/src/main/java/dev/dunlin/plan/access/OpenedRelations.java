@@ -1,14 +1,14 @@
 package dev.dunlin.plan.access;
 
 import dev.dunlin.core.Lists;
-import dev.dunlin.plan.Readers;
-import dev.dunlin.plan.CatalogChange;
-import java.util.Set;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CatalogChange;
+import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
