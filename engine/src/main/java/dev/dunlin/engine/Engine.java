@@ -270,13 +270,12 @@ public final class Engine {
     }
   }
 
-  private Starvation.Reading pauses() {
+  private Starvation.Reading readStrain() {
     long nowMillis = environment.eventLoop().nowMillis();
     return new Starvation.Reading(
         nowMillis,
         nowMillis - health.awakeMillis(),
-        gateway.versionWaits().ownMillis(),
-        resourcePressure.areMostShortOfCpu(),
+        environment.machineLoad().getAsDouble(),
         localShards.catalogHistory().epochCatalog().catalog().relations().size());
   }
 
@@ -566,7 +565,7 @@ public final class Engine {
     membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);
-    evacuation.reviewCpu(seat, pauses());
+    evacuation.reviewCpu(seat, this::readStrain, shardReplicas.spares());
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }

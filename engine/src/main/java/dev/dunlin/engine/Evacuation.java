@@ -3,13 +3,16 @@ package dev.dunlin.engine;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.protocol.Shortage;
+import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.membership.Fitness;
 import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,22 +105,26 @@ final class Evacuation {
     return holdings.owned() == 0 && holdings.copying() > 0;
   }
 
-  void reviewCpu(@Nullable Seat seat, Starvation.Reading reading) {
+  void reviewCpu(@Nullable Seat seat, Supplier<Starvation.Reading> reading, Spares spares) {
     if (seat == null || !seat.roster.hasGuests()) {
       if (isStarved) {
         isStarved = false;
         publish();
       }
     } else if (starvation == null) {
-      starvation = new Starvation(reading);
-    } else if (starvation.isDue(reading.nowMillis())) {
+      starvation = new Starvation(reading.get());
+    } else if (starvation.isDue(environment.eventLoop().nowMillis())) {
       boolean isOwner =
           seat.roster.shards().stream().anyMatch(shard -> shard.owner().equals(seat.self));
-      if (starvation.judge(reading, isOwner, seat.self, seat.roster.members()) != isStarved) {
+      boolean isMarked = starvation.judge(reading.get(), isOwner, spares.strains());
+      Strain strain = starvation.strain();
+      spares.setStrain(strain);
+      if (isMarked != isStarved) {
         isStarved = !isStarved;
         announce(
             isStarved
-                ? "this node hands its shard over: it gets so little CPU that it holds the cluster up. Check its machine's load"
+                ? "this node hands its shard over to a spare with more CPU time: its machine is %d%% busy, and its event loop is late for %d%% of the time"
+                    .formatted(strain.loadPercent(), strain.lostPercent())
                 : "this node may own a shard again");
       }
     }

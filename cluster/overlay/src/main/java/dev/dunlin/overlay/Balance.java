@@ -154,11 +154,16 @@ final class Balance {
 
   /**
    * A node that is to lose all its shards has standbys that share them evenly, and keep them warm.
+   * But a spare may report that it is the better heir.
    */
   private void moveOwnerToWarmStandby(Draft.Group group) {
     NodeId owner = group.owner();
     if (!moving.contains(group) && (draft.isLeaving(owner) || draft.isSlow(owner))) {
-      NodeId standby = group.standby();
+      NodeId standby =
+          group.followers().stream()
+              .filter(node -> warm.contains(new Facts.Replica(group.id(), node)))
+              .findFirst()
+              .orElse(group.standby());
       if (group.complete.contains(standby) && gains(group, standby)) {
         plan(group, standby);
       }

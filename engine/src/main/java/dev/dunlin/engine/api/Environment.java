@@ -32,7 +32,7 @@ import java.util.random.RandomGenerator;
  * @param calendar the time of day, for retention, and for the versions after a cold start
  * @param cpuMillisPerCore the CPU time of the process so far, over the number of its cores
  * @param machineLoad the part of the machine's or container's cores that all programs have used, or
- *     its host has taken, since the last call
+ *     its host has taken, in about the last second
  * @param collectorMillis how long the garbage collector has paused the process so far
  */
 public record Environment(

@@ -75,9 +75,4 @@ public final class VersionWaits {
   public synchronized long ownMillis(Step step) {
     return ownMillis.getOrDefault(step, 0L);
   }
-
-  /** The same of all kinds. */
-  public synchronized long ownMillis() {
-    return ownMillis.values().stream().mapToLong(Long::longValue).sum();
-  }
 }

@@ -6,10 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
- * The part of the machine's or container's cores that has not been idle since the last call. The
- * JDK leaves out the time that the host of a virtual machine has taken, so that is added here.
+ * The part of the machine's or container's cores that has lately not been idle. The JDK leaves out
+ * the time that the host of a virtual machine has taken, so that is added here.
  */
 final class MachineLoad implements DoubleSupplier {
   static final Path LINUX_COUNTERS = Path.of("/proc/stat");
@@ -17,11 +18,19 @@ final class MachineLoad implements DoubleSupplier {
   /** The first line counts ticks by state. The stolen ones are last, but for two repeats. */
   private static final int STATE_COUNT = 8;
 
+  /** It has several callers, and a shorter span has too few ticks. */
+  private static final long SPAN_MILLIS_MIN = 500;
+
   private final DoubleSupplier usedPartOfGiven;
   private final Path counters;
+  private final LongSupplier clockMillis;
   private long[] lastTicks;
+  private long readAtMillis;
+  private double load;
 
-  MachineLoad(DoubleSupplier usedPartOfGiven, Path counters) {
+  MachineLoad(DoubleSupplier usedPartOfGiven, Path counters, LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
+    readAtMillis = clockMillis.getAsLong();
     this.usedPartOfGiven = usedPartOfGiven;
     this.counters = counters;
     lastTicks = readTicks();
@@ -29,6 +38,14 @@ final class MachineLoad implements DoubleSupplier {
 
   @Override
   public double getAsDouble() {
+    if (clockMillis.getAsLong() - readAtMillis >= SPAN_MILLIS_MIN) {
+      readAtMillis = clockMillis.getAsLong();
+      load = read();
+    }
+    return load;
+  }
+
+  private double read() {
     long[] ticks = readTicks();
     long all = Arrays.stream(ticks).sum() - Arrays.stream(lastTicks).sum();
     long stolen = ticks[STATE_COUNT - 1] - lastTicks[STATE_COUNT - 1];

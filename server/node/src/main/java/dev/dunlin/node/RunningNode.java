@@ -356,7 +356,7 @@ public final class RunningNode implements AutoCloseable {
             new SecureRandom(),
             InstantSource.system(),
             () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
-            new MachineLoad(system::getCpuLoad, MachineLoad.LINUX_COUNTERS),
+            new MachineLoad(system::getCpuLoad, MachineLoad.LINUX_COUNTERS, eventLoop::nowMillis),
             CollectorPauses::totalMillis,
             new ToOperator(folder, eventLoop, commentary, workers));
     eventLoop.execute(() -> {

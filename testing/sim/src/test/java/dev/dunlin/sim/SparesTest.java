@@ -181,6 +181,16 @@ class SparesTest {
   }
 
   @Test
+  void anOwnerOnACrowdedMachineGivesWayToTheSpareThatHasRoom() {
+    long routing = roster().routing();
+    owner.machine().setLoad(0.84);
+    standby.machine().setLoad(0.84);
+    assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 35 * SECOND)).isTrue();
+    console.scheduler.runFor(SECOND);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
   void oneCrowdedMachineLengthensNoEpochButManyDo() {
     long usual = versionsInASecond();
     owner.machine().setLoad(0.95);

@@ -7,6 +7,7 @@ import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.Routes;
+import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ final class OwnSteps implements StepSource, Spare {
   private final CatalogHistory catalogHistory;
 
   private final Post post;
+  private final Supplier<Strain> strain;
   private final Runnable canGoOn;
   private Ring ring;
   private Shard shard;
@@ -87,7 +90,9 @@ final class OwnSteps implements StepSource, Spare {
       InputLog log,
       CatalogHistory catalogHistory,
       Post post,
+      Supplier<Strain> strain,
       Runnable canGoOn) {
+    this.strain = strain;
     this.canGoOn = canGoOn;
     this.ring = ring;
     this.shard = shard;
@@ -251,7 +256,11 @@ final class OwnSteps implements StepSource, Spare {
     boolean isSuccessor = shard.successor().equals(Optional.of(self));
     ReplicaMessage.Need need =
         new ReplicaMessage.Need(
-            shard.id(), reading.heardThrough, finished, isSuccessor ? backlog.after : 0);
+            shard.id(),
+            reading.heardThrough,
+            finished,
+            isSuccessor ? backlog.after : 0,
+            strain.get());
     if (!need.equals(toldNeed) || nowMillis() - toldAtMillis >= REPEAT_NEED_MILLIS) {
       toldNeed = need;
       toldAtMillis = nowMillis();

@@ -4,6 +4,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.Step;
 import java.util.List;
 
@@ -43,7 +44,7 @@ sealed interface ReplicaMessage
    * @param finished the last epoch that it has run, or 0
    * @param awaitedCut a planned move waits until a cut from this epoch on is safe, or 0
    */
-  record Need(ShardId shard, long heardThrough, long finished, long awaitedCut)
+  record Need(ShardId shard, long heardThrough, long finished, long awaitedCut, Strain strain)
       implements ReplicaMessage {}
 
   /** A spare tells all that send it rows to stop that for so long, or with 0 to go on at once. */
@@ -70,11 +71,13 @@ sealed interface ReplicaMessage
               .writeLong(lead.storedCut())
               .writeLong(lead.shortages());
       case Rest rest -> out.writeByte(4).writeLong(rest.millis());
-      case Need need ->
-          out.writeByte(3)
-              .writeLong(need.heardThrough())
-              .writeLong(need.finished())
-              .writeLong(need.awaitedCut());
+      case Need need -> {
+        out.writeByte(3)
+            .writeLong(need.heardThrough())
+            .writeLong(need.finished())
+            .writeLong(need.awaitedCut());
+        need.strain().write(out);
+      }
     }
   }
 
@@ -101,7 +104,7 @@ sealed interface ReplicaMessage
               in.readLong(),
               in.readLong(),
               in.readLong());
-      case 3 -> new Need(shard, in.readLong(), in.readLong(), in.readLong());
+      case 3 -> new Need(shard, in.readLong(), in.readLong(), in.readLong(), Strain.read(in));
       case 4 -> new Rest(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of message for a replica " + tag);
     };

@@ -119,7 +119,10 @@ public final class ShardReplicas {
     return runningSpare().isPresent();
   }
 
-  /** Whether its spare could go on as a shard's owner, and the standby, which would get it, not. */
+  /**
+   * Whether its spare could go on as a shard's owner, and the standby, which would get it, not or
+   * far worse.
+   */
   public boolean isBestHeirOf(Shard shard) {
     Placed now = placed;
     return now != null
@@ -128,7 +131,12 @@ public final class ShardReplicas {
             .isPresent()
         && shard
             .standby()
-            .filter(node -> !node.equals(now.self()) && !spares.isRunning(shard.id(), node))
+            .filter(node ->
+                !node.equals(now.self())
+                    && spares
+                        .strainIfRunning(shard.id(), node)
+                        .map(strain -> strain.isFarWorseThan(spares.strain()))
+                        .orElse(true))
             .isPresent();
   }
 
@@ -208,6 +216,7 @@ public final class ShardReplicas {
               log,
               localShards.catalogHistory(),
               this::prepare,
+              spares::strain,
               this::queueAdvance);
     }
     return ownSteps;

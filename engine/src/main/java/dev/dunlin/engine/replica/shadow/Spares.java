@@ -6,6 +6,7 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Spares {
   /** A spare repeats its need, so one that is silent for this long is resting or gone. */
   private static final long NEED_MILLIS_MAX = 5_000;
+
+  /** A spare tells its progress once a tick, so one that keeps up may seem so far behind. */
+  private static final int LEVEL_EPOCHS = 10;
 
   private record Copy(ShardId shard, NodeId node) {}
 
@@ -50,6 +54,7 @@ public final class Spares {
 
   private final Map<ShardId, Readings> readings = new HashMap<>();
   private @Nullable Placed placed;
+  private Strain strain = Strain.NONE;
 
   Spares(Post post, Environment environment) {
 
@@ -93,10 +98,33 @@ public final class Spares {
 
   /** Whether a spare has lately said that it runs a shard. */
   boolean isRunning(ShardId shard, NodeId spare) {
-    Heard heard = needs.get(new Copy(shard, spare));
-    return heard != null
-        && heard.need().finished() > 0
-        && clock.nowMillis() - heard.atMillis() < NEED_MILLIS_MAX / 2;
+    return strainIfRunning(shard, spare).isPresent();
+  }
+
+  Optional<Strain> strainIfRunning(ShardId shard, NodeId spare) {
+    return Optional.ofNullable(needs.get(new Copy(shard, spare)))
+        .filter(heard -> heard.need().finished() > 0)
+        .filter(heard -> clock.nowMillis() - heard.atMillis() < NEED_MILLIS_MAX / 2)
+        .map(heard -> heard.need().strain());
+  }
+
+  /** That of each spare which keeps up with one of this node's shards. */
+  public List<Strain> strains() {
+    return recentNeeds()
+        .filter(need -> leads.containsKey(need.shard()) && need.finished() > 0)
+        .filter(need ->
+            need.finished() + LEVEL_EPOCHS >= requireNonNull(leads.get(need.shard())).finished())
+        .map(ReplicaMessage.Need::strain)
+        .toList();
+  }
+
+  /** This node's own, which its spare tells the shard's other runners. */
+  public void setStrain(Strain own) {
+    strain = own;
+  }
+
+  Strain strain() {
+    return strain;
   }
 
   /** For how long some spare has been ahead of this node, which owns its shard, or 0. */
