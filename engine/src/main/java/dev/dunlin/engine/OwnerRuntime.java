@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.replica.shadow.Peers;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -58,7 +59,8 @@ final class OwnerRuntime implements Cluster {
   private final Majority majority;
   private final Departures departures;
   private final OpenEpochs openEpochs;
-  private final Host host;
+  private final Detours detours;
+ private final Host host;
   private final Epochs epochs;
   private final Requests requests;
   private final BackfillCoordinator backfillCoordinator;
@@ -73,7 +75,7 @@ final class OwnerRuntime implements Cluster {
   private boolean mustResend;
 
   OwnerRuntime(
-      Seat seat, NodeParts parts, Epochs epochs, StepTimer steps, LocalShards.Listener run) {
+      Seat seat, NodeParts parts, Epochs epochs, StepTimer steps, LocalShards.Listener run, Peers peers) {
     this.seat = seat;
     newest = seat;
     this.epochs = epochs;
@@ -84,7 +86,8 @@ final class OwnerRuntime implements Cluster {
     resourcePressure = parts.resourcePressure();
     majority = parts.majority();
     grid = new Grid(seat.roster);
-    departures = new Departures(seat.roster);
+    detours = new Detours(seat, grid, environment.eventLoop(), peers);
+ departures = new Departures(seat.roster);
     openEpochs =
         new OpenEpochs(
             parts.log(),
@@ -137,7 +140,8 @@ final class OwnerRuntime implements Cluster {
     if (next.roster.requests() != seat.roster.requests()) {
       seat = next;
       grid = new Grid(next.roster);
-      requests.dropAll();
+      detours.reroute(next, grid);
+ requests.dropAll();
       host.haveGuestsResend();
       mustResend = true;
     }
@@ -301,6 +305,7 @@ final class OwnerRuntime implements Cluster {
   @Override
   public void sendToOwner(ShardId shard, Message message) {
     send(seat.ring.shard(shard).owner(), message);
+ detours.sent(message);
   }
 
   @Override
@@ -319,6 +324,8 @@ final class OwnerRuntime implements Cluster {
       requests.handle(message);
     } else if (hosts(to)) {
       host.reply(to, new Bytes(WireWriter.encode(message::write)));
+    } else if (message instanceof Message.Written) {
+      seat.send(detours.nextHopOfReply(to), seat.sealFor(to, message));
     } else {
       forward(to, seat.sealFor(to, message));
     }
@@ -401,7 +408,8 @@ final class OwnerRuntime implements Cluster {
     if (openEpochs.advance()) {
       gateway.inquiryAnswered();
     }
-    requests.advance();
+    detours.follow(epochs.leadingSpares());
+ requests.advance();
     boolean isLive = false;
     if (epochs.mayServe() && settleLevel() && settleNumbering()) {
       isLive = backfillCoordinator.areViewsValid();
@@ -435,7 +443,8 @@ final class OwnerRuntime implements Cluster {
     @Override
     public void sendToOwner(ShardId shard, Message.FromGuest request) {
       require(seat.ring.has(shard), "it is for no shard of this term");
-      NodeId owner = seat.ring.shard(shard).owner();
+      detours.sent(request.request());
+ NodeId owner = seat.ring.shard(shard).owner();
       if (owner.equals(seat.self)) {
         requests.handle(requests.vetted(request));
       } else {

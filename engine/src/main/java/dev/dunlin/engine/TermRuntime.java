@@ -153,7 +153,7 @@ final class TermRuntime implements LocalShards.Listener {
             new Timeline(seat.roster.number(), eventLoop, observer::log));
     spare = parts.replicas().spare().orElse(null);
     if (spare == null) {
-      owner = new OwnerRuntime(seat, parts, epochs, steps, this);
+      owner = new OwnerRuntime(seat, parts, epochs, steps, this, out);
     } else {
       spare.sitAt(new FromSpare());
       standIn =
@@ -197,7 +197,7 @@ final class TermRuntime implements LocalShards.Listener {
     } else if (standIn != null) {
       standIn.adopt(next.roster);
     } else {
-      owner = new OwnerRuntime(next, parts, epochs, steps, this);
+      owner = new OwnerRuntime(next, parts, epochs, steps, this, out);
     }
     if (seat.roster.requests() != next.roster.requests()) {
       trees.askNow();
@@ -258,7 +258,10 @@ final class TermRuntime implements LocalShards.Listener {
       queueTurn();
     } else if (owner != null) {
       owner.receive(from, envelope, in, whole);
-    }
+} else if (envelope == Envelope.ROUTED) {
+ Detours.receive(in, parts.log(), epochs.closer());
+ queueTurn();
+}
   }
 
   /** A turn runs after the tasks that are queued now, so one sync and one frame serve them all. */
@@ -274,7 +277,9 @@ final class TermRuntime implements LocalShards.Listener {
   public void reply(NodeId to, Message.Reply reply) {
     if (owner != null) {
       owner.reply(to, reply);
-    }
+} else {
+ Detours.reply(seat, to, reply, out);
+}
   }
 
   @Override

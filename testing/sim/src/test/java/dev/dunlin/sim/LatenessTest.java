@@ -1,5 +1,9 @@
 package dev.dunlin.sim;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import dev.dunlin.core.WriteId;
+import dev.dunlin.core.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -112,6 +116,28 @@ class LatenessTest {
         harm,
         medianMillisMax,
         longestMillisMax);
+  }
+
+  /** Each keyed write of HTTP or SQL does this first. The names have their homes on all shards. */
+  @ParameterizedTest
+  @CsvSource({"0, PAUSES", "1, PAUSES", "2, FREEZE", "3, FREEZE", "4, PAUSES"})
+  void theNamesOfWritesGetPastAStalledOwner(int home, Harm harm) {
+    Database database = nodesThatAre(Victim.OWNER).get(home).process().orElseThrow().database();
+    inflict(harm, nodesThatAre(Victim.OWNER).getLast());
+    List<CompletableFuture<Long>> waitsMicros = new ArrayList<>();
+    for (int sequence = 1; sequence <= 300; sequence++) {
+      long sentMicros = console.scheduler.nowMicros();
+      Bytes description = new Bytes(new byte[] {(byte) sequence});
+      waitsMicros.add(
+          database
+              .register(new WriteId(WriteId.dated("till", 0), sequence), description)
+              .thenApply(first -> {
+                assertThat(first).isEqualTo(description);
+                return console.scheduler.nowMicros() - sentMicros;
+              }));
+      console.scheduler.runFor(10 * MILLI);
+    }
+    assertThat(waitsMicros.stream().map(console::await)).allMatch(micros -> micros < 150 * MILLI);
   }
 
   private void keepWriting(Database database, int id) {

@@ -519,7 +519,11 @@ public sealed interface Command {
     return encoded[0] == DECLINE;
   }
 
-  static boolean isDecide(byte[] encoded) {
+  static boolean isRegister(byte[] encoded) {
+ return encoded.length > 0 && encoded[0] == REGISTER;
+}
+
+ static boolean isDecide(byte[] encoded) {
     return encoded[0] == DECIDE;
   }
 

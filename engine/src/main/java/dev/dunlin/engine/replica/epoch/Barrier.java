@@ -1,5 +1,9 @@
 package dev.dunlin.engine.replica.epoch;
 
+import dev.dunlin.core.NodeId;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -42,14 +46,15 @@ record Barrier(
     Map<Long, Long> nodesByDigest,
     Map<RelationId, HorizonSteps.Limit> horizonLimits,
     ReadAheadLane readAhead,
-    long standInCount) {
+    long standInCount, Set<NodeId> leadingSpares) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
   private static final int COSTS = 3;
 
   private static final int STAND_INS = 7;
-  private static final int DIGESTS = 116;
+  private static final int NO_NODE = -1;
+ private static final int DIGESTS = 116;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -85,8 +90,9 @@ record Barrier(
     return counted(COSTS, cost);
   }
 
-  static Section standIn() {
-    return counted(STAND_INS, 0);
+  /** Marks a spare's part, with the spare that leads its log, if one does. */
+ static Section standIn(Optional<NodeId> leader) {
+ return counted(STAND_INS, leader.map(NodeId::number).orElse(NO_NODE));
   }
 
   static Section digest(long ofRules) {
@@ -171,6 +177,7 @@ record Barrier(
         nodesByDigest,
         horizonLimits,
         readAhead,
-        standIns.getOrDefault(0L, 0L));
+        standIns.values().stream().mapToLong(Long::longValue).sum(),
+ standIns.keySet().stream().filter(node -> node != NO_NODE).map(node -> new NodeId(node.intValue())).collect(Collectors.toSet()));
   }
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.replica.epoch;
 
+import java.util.Set;
+import dev.dunlin.core.NodeId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
@@ -100,6 +102,7 @@ public final class Epochs {
   private boolean isPromoted;
   private long lastBarrier;
   private long standInCount;
+ private Set<NodeId> leadingSpares = Set.of();
   private @Nullable ResumePoint start;
   private @Nullable LogApplier replay;
   private @Nullable Forwarding forwarding;
@@ -596,7 +599,7 @@ public final class Epochs {
     List<Section> part =
         new ArrayList<>(Barrier.part(ring.shard(shard).first(), notices, storedCut, shortages));
     if (spare != null) {
-      part.add(Barrier.standIn());
+      part.add(Barrier.standIn(log.standIn(shard).map(InputLog.StandIn::node)));
     }
     ReadAheadLane.of(localShards.worker(shard).readAhead()).ifPresent(part::add);
     if (localShard.equals(localShards.running().getFirst())) {
@@ -622,7 +625,12 @@ public final class Epochs {
   /** For how many shards a spare spoke in that barrier. */
   public long standInCount() {
     return standInCount;
-  }
+}
+
+/** The spares that led their logs, by that barrier. */
+ public Set<NodeId> leadingSpares() {
+ return leadingSpares;
+}
 
   /** By the tag of a build's scan, how far all shards had read ahead at the last barrier. */
   public Map<Long, Long> readAhead() {
@@ -641,6 +649,7 @@ public final class Epochs {
       if (epoch == catalogHistory.current() - 1 && epoch > lastBarrier) {
         lastBarrier = epoch;
         standInCount = barrier.standInCount();
+ leadingSpares = barrier.leadingSpares();
         catalogHistory.rulesAt(epoch).ifPresent(before -> heed(barrier, before));
       }
     }

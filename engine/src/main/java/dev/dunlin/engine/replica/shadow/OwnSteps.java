@@ -218,6 +218,12 @@ final class OwnSteps implements StepSource, Spare {
     canGoOn.run();
   }
 
+  /** While it leads the log, it takes the names of writes in the owner's place. */
+  @Override
+  public boolean isAwaited(byte[] command) {
+    return Command.isRegister(command) && log.leads(shard.id());
+  }
+
   @Override
   public void offer(int route, long epoch, List<Section> sections) {
     if (place != null) {

@@ -21,7 +21,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a copy of a shard beside its owner. The copy answers no request and saves nothing, and keeps
+ * Runs a copy of a shard beside its owner. The copy answers no read and saves nothing, and keeps
  * all that it sends or would have sent. So if the roster makes this node the owner, the copy is a
  * shard like any other that has lived through a change of routing terms.
  *
@@ -207,7 +207,7 @@ final class ShardReplica {
         return;
       }
       if (step instanceof Step.Input input) {
-        localShard.take(input.command().array(), epochCatalog, true);
+        localShard.take(input.command().array(), epochCatalog, !source.isAwaited(input.command().array()));
         if (Command.isOfPiece(input.command().array())
             || Command.isRoutedWrites(input.command().array())) {
           readiness.tookWrite();

@@ -19,6 +19,11 @@ sealed interface StepSource permits MirroredSteps, OwnSteps {
   /** Drops its backlog, and begins another. */
   void startOver();
 
+  /** Whether a gateway may wait for the replica's answer to an input. */
+  default boolean isAwaited(byte[] command) {
+    return false;
+  }
+
   /** The replica has made its part of a round, which may stand in for the owner's. */
   default void offer(int route, long epoch, List<Section> sections) {}
 }
