@@ -15,7 +15,7 @@ On 120 real nodes, [the 10 s after a kill of six](where-the-time-goes.md#what-th
 Whatever a new owner finds that it cannot do, it asks for a new routing term, which is the old recovery. So no rare case needed a protocol of its own.
 
 **A runner resends hops, and not its shard's rows.** The plan was to resend from `Sent`. But a lost message is most often a relay's, and its rows come from up to a hundred shards, each of which would have to send again.
-Each runner now keeps its own hops for 3 s, and a receiver asks the three runners one hop back. `Sent` still serves a shard that replays.
+Each runner now keeps its own hops for 8 s, and a receiver asks the three runners one hop back. `Sent` still serves a shard that replays.
 
 **The owner stays special in two ways.** It sends every hop at once, so that somebody can say that a message is gone for good. And only its meter halts a view.
 We had planned to decide floods alike on all runners, by a bound in the log. That is not needed: a spare leaves such an epoch to the owner, and sends it after its promotion, as any new owner did before. The price is that a flood waits for a stalled owner.

@@ -1,22 +1,23 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.machine.protocol.Message;
-import java.util.HashMap;
-import java.util.Deque;
 import dev.dunlin.core.Bytes;
-import java.util.Set;
-import dev.dunlin.core.WireReader;
 import dev.dunlin.core.Loop;
-import dev.dunlin.overlay.Grid;
-import dev.dunlin.core.ShardId;
-import java.util.Map;
-import dev.dunlin.log.InputLog;
-import java.util.ArrayDeque;
-import dev.dunlin.engine.replica.shadow.Peers;
-import dev.dunlin.engine.replica.epoch.Closer;
 import dev.dunlin.core.NodeId;
-import dev.dunlin.overlay.Runners;
+import dev.dunlin.core.ShardId;
+import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.replica.epoch.Closer;
+import dev.dunlin.engine.replica.shadow.Peers;
+import dev.dunlin.log.InputLog;
+import dev.dunlin.overlay.Grid;
+import dev.dunlin.overlay.Runners;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * Gets the names of writes past stalled owners. A keyed write of HTTP or SQL first registers its
  * name on one shard, so it would wait for that owner, and for each owner that relays the request.
@@ -78,7 +79,8 @@ final class Detours {
     }
     Runners runners = Runners.of(seat.roster);
     Map<NodeId, NodeId> next = new HashMap<>();
-    named.forEach(spare -> runners.shardOf(spare).ifPresent(shard -> next.put(shard.owner(), spare)));
+    named.forEach(
+        spare -> runners.shardOf(spare).ifPresent(shard -> next.put(shard.owner(), spare)));
     Map<NodeId, NodeId> news = new HashMap<>(next);
     news.entrySet().removeAll(standIns.entrySet());
     leadingSpares = named;

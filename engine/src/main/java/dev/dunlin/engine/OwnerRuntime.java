@@ -1,6 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.replica.shadow.Peers;
 import static dev.dunlin.core.MalformedException.require;
 
 import dev.dunlin.core.Bytes;
@@ -30,6 +29,7 @@ import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
@@ -60,7 +60,7 @@ final class OwnerRuntime implements Cluster {
   private final Departures departures;
   private final OpenEpochs openEpochs;
   private final Detours detours;
- private final Host host;
+  private final Host host;
   private final Epochs epochs;
   private final Requests requests;
   private final BackfillCoordinator backfillCoordinator;
@@ -75,7 +75,12 @@ final class OwnerRuntime implements Cluster {
   private boolean mustResend;
 
   OwnerRuntime(
-      Seat seat, NodeParts parts, Epochs epochs, StepTimer steps, LocalShards.Listener run, Peers peers) {
+      Seat seat,
+      NodeParts parts,
+      Epochs epochs,
+      StepTimer steps,
+      LocalShards.Listener run,
+      Peers peers) {
     this.seat = seat;
     newest = seat;
     this.epochs = epochs;
@@ -87,7 +92,7 @@ final class OwnerRuntime implements Cluster {
     majority = parts.majority();
     grid = new Grid(seat.roster);
     detours = new Detours(seat, grid, environment.eventLoop(), peers);
- departures = new Departures(seat.roster);
+    departures = new Departures(seat.roster);
     openEpochs =
         new OpenEpochs(
             parts.log(),
@@ -141,7 +146,7 @@ final class OwnerRuntime implements Cluster {
       seat = next;
       grid = new Grid(next.roster);
       detours.reroute(next, grid);
- requests.dropAll();
+      requests.dropAll();
       host.haveGuestsResend();
       mustResend = true;
     }
@@ -305,7 +310,7 @@ final class OwnerRuntime implements Cluster {
   @Override
   public void sendToOwner(ShardId shard, Message message) {
     send(seat.ring.shard(shard).owner(), message);
- detours.sent(message);
+    detours.sent(message);
   }
 
   @Override
@@ -409,7 +414,7 @@ final class OwnerRuntime implements Cluster {
       gateway.inquiryAnswered();
     }
     detours.follow(epochs.leadingSpares());
- requests.advance();
+    requests.advance();
     boolean isLive = false;
     if (epochs.mayServe() && settleLevel() && settleNumbering()) {
       isLive = backfillCoordinator.areViewsValid();
@@ -444,7 +449,7 @@ final class OwnerRuntime implements Cluster {
     public void sendToOwner(ShardId shard, Message.FromGuest request) {
       require(seat.ring.has(shard), "it is for no shard of this term");
       detours.sent(request.request());
- NodeId owner = seat.ring.shard(shard).owner();
+      NodeId owner = seat.ring.shard(shard).owner();
       if (owner.equals(seat.self)) {
         requests.handle(requests.vetted(request));
       } else {

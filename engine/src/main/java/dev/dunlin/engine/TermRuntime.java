@@ -28,6 +28,7 @@ import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.engine.replica.shadow.Deliveries;
 import dev.dunlin.engine.replica.shadow.ExchangeRules;
+import dev.dunlin.engine.replica.shadow.Lead;
 import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.waits.StepTimer;
@@ -258,10 +259,10 @@ final class TermRuntime implements LocalShards.Listener {
       queueTurn();
     } else if (owner != null) {
       owner.receive(from, envelope, in, whole);
-} else if (envelope == Envelope.ROUTED) {
- Detours.receive(in, parts.log(), epochs.closer());
- queueTurn();
-}
+    } else if (envelope == Envelope.ROUTED) {
+      Detours.receive(in, parts.log(), epochs.closer());
+      queueTurn();
+    }
   }
 
   /** A turn runs after the tasks that are queued now, so one sync and one frame serve them all. */
@@ -277,9 +278,9 @@ final class TermRuntime implements LocalShards.Listener {
   public void reply(NodeId to, Message.Reply reply) {
     if (owner != null) {
       owner.reply(to, reply);
-} else {
- Detours.reply(seat, to, reply, out);
-}
+    } else {
+      Detours.reply(seat, to, reply, out);
+    }
   }
 
   @Override
@@ -305,7 +306,10 @@ final class TermRuntime implements LocalShards.Listener {
   }
 
   private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {
-    if (abandoned) {
+    // A spare that lags runs epochs that no owner sends again in this term. Their rounds would
+    // never end.
+    if (abandoned
+        || (spare != null && epoch < spare.lead().map(Lead::firstLive).orElse(Long.MAX_VALUE))) {
       return;
     }
     if (owner != null) {
@@ -488,9 +492,11 @@ final class TermRuntime implements LocalShards.Listener {
 
     @Override
     public void lost(int route, long epoch) {
-      out.stranded(
-          "nobody keeps what it lacks of epoch %d on the route \"%s\""
-              .formatted(epoch, Routes.label(route)));
+      if (epochs.needs(route, epoch)) {
+        out.stranded(
+            "nobody keeps what it lacks of epoch %d on the route \"%s\""
+                .formatted(epoch, Routes.label(route)));
+      }
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -17,11 +18,11 @@ import java.util.function.Consumer;
  *
  * <p>A runner keeps what it has for each hop, for a few seconds after the round has ended here. One
  * that has long lacked a part asks every runner of its source, and asks again ever less often. An
- * ask that comes too early is dropped.
+ * ask that comes too early is passed on: a spare may lack a part that only its owner had got.
  *
  * <p>Only owners are sure to have every part in the end, so only they can say that one is
- * <em>gone</em>. A spare then gives the round up. An owner cannot, and calls for a new term, in
- * which all shards send again from {@code Sent} and their logs.
+ * <em>gone</em>. The asker then gives the round up. If it is an owner that needs the round, it
+ * calls for a new term, in which all shards send again from {@code Sent} and their logs.
  */
 final class Asks {
   /** A round's part in this. */
@@ -29,8 +30,14 @@ final class Asks {
     long dueAtMillis;
     long pauseMillis;
 
-    /** Whether an owner needs something of it that this owner has yet to gather. */
+    /** Whether another runner has asked for something that this one has yet to gather. */
     boolean isAwaited;
+
+    /** When it first heard that a part is gone. */
+    OptionalLong goneSinceMillis = OptionalLong.empty();
+
+    /** Whether it will gather no more. */
+    boolean isGivenUp;
   }
 
   /** Its messages begin with a name that has one of these for its hop, and then list names. */
@@ -39,9 +46,12 @@ final class Asks {
   static final int GONE = -2;
 
   /** Well past the time in which a stalled owner is replaced. */
-  private static final long KEPT_MILLIS = 3_000;
+  private static final long KEPT_MILLIS = 8_000;
 
-  private static final long PAUSE_MILLIS_MAX = KEPT_MILLIS / 4;
+  private static final long PAUSE_MILLIS_MAX = 750;
+
+  /** What a new owner lacks may still be on its way from the last one. */
+  private static final long GONE_WAIT_MILLIS = 300;
 
   private static final long DROP_PAUSE_MILLIS = 50;
 
@@ -92,7 +102,7 @@ final class Asks {
   /** This spare has become the owner. It needs no round up to an epoch that it has finished. */
   void promoted(long finished, long silentThrough) {
     this.silentThrough = silentThrough;
-    pending.removeIf(round -> round.epoch() <= finished);
+    pending.removeIf(round -> round.epoch() <= finished && !round.asks.isAwaited);
   }
 
   /** Some messages are lost for certain, or their sender is gone. */
@@ -127,11 +137,15 @@ final class Asks {
   private boolean answer(NodeId asker, Round round, Station.Stop stop, int to) {
     Outgoing outgoing = round.outgoing(stop);
     if (outgoing == null) {
-      if (!crew.isSpare() && crew.isOwner(asker) && !round.asks.isAwaited) {
-        round.asks.isAwaited = true;
-        pending.add(round);
+      if (round.asks.isGivenUp || isNeverSent(round, stop)) {
+        return false;
       }
-      return !isNeverSent(round, stop);
+      round.asks.isAwaited = true;
+      if (pending.add(round)) {
+        round.asks.dueAtMillis = Long.MIN_VALUE;
+        setTimer();
+      }
+      return true;
     }
     if (outgoing.isHeld()) {
       release.accept(outgoing);
@@ -168,9 +182,15 @@ final class Asks {
   }
 
   private void giveUp(Round round) {
-    pending.remove(round);
-    if (!crew.isSpare()) {
-      out.lost(round.route(), round.epoch());
+    long sinceMillis = round.asks.goneSinceMillis.orElse(out.nowMillis());
+    round.asks.goneSinceMillis = OptionalLong.of(sinceMillis);
+    round.asks.dueAtMillis = sinceMillis + GONE_WAIT_MILLIS;
+    if (out.nowMillis() >= round.asks.dueAtMillis) {
+      round.asks.isGivenUp = true;
+      pending.remove(round);
+      if (!crew.isSpare() && round.deliveredAtMillis.isEmpty()) {
+        out.lost(round.route(), round.epoch());
+      }
     }
   }
 
@@ -217,6 +237,9 @@ final class Asks {
           seek(round, stop, station.across(stop, digits[index]), byRunner);
         }
       }
+    }
+    if (lackingHop == station.hops) {
+      pending.remove(round);
     }
   }
 

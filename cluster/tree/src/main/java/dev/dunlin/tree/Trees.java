@@ -99,7 +99,9 @@ public final class Trees {
     /** Only trees of a cluster with guests call this. */
     void schedule(long millis, Runnable task);
 
-    /** A round that this owner needs can never end in this routing term. */
+    /**
+     * A round can never end at this owner, in this routing term. It may be one that nobody needs.
+     */
     void lost(int route, long epoch);
 
     /** An exchange message that was taken cannot be read, so its round will never end. */
@@ -338,7 +340,7 @@ public final class Trees {
   private void forward(Round round, Station.Stop stop, List<Part> parts) {
     Outgoing outgoing = new Outgoing(round, stop, parts, out.nowMillis());
     round.put(outgoing);
-    if (crew.isSpare()) {
+    if (crew.isSpare() && !(round.asks.isAwaited && round.isSentByMate(stop))) {
       hedges.hold(outgoing);
     } else {
       release(outgoing);

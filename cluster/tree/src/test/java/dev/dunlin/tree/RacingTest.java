@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Trees in which each of 11 shards has an owner and two spares. Some places are vacant. */
 class RacingTest {
   private static final int NODES = 33;
-  private static final long KEPT_MILLIS = 3_000;
+  private static final long KEPT_MILLIS = 8_000;
 
   private final Random random = new Random(1);
   private final Map<Cell, Long> expected = new HashMap<>();
@@ -85,6 +85,25 @@ class RacingTest {
     requireDelivered(forest, forest.trees.keySet());
   }
 
+  /** As when their machine freezes, with all that was for other machines still in its queues. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void sparesResendForTwoOwnersThatHaveReachedOnlyEachOtherAndTheirOwnSpares(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    List<Shard> pair = forest.roster.shards().subList(0, 2);
+    forest.isLost =
+        message ->
+            pair.stream().noneMatch(shard -> shard.owner().equals(message.to()))
+                && pair.stream()
+                    .anyMatch(shard ->
+                        shard.owner().equals(message.from())
+                            && !shard.group().contains(message.to()));
+    runRound(forest, _ -> true);
+    forest.runFor(1_000, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+  }
+
   @Test
   void onlyAnOwnerIsStrandedWhenWhatItLacksIsNoLongerKept() {
     Forest forest = new Forest(rosterOf(32));
@@ -93,7 +112,7 @@ class RacingTest {
     runRound(forest, _ -> true);
     forest.runFor(KEPT_MILLIS + 200, random);
     forest.isLost = _ -> false;
-    forest.runFor(1_000, random);
+    forest.runFor(2_000, random);
 
     assertThat(forest.stranded).containsExactly(shard.owner());
   }

@@ -95,6 +95,24 @@ class GuestsTest {
   }
 
   @Test
+  void aHostGoesOnWhenOneRosterRemovesItsGuest() {
+    Console small = Console.withSpares(4, 2, Settings.DEFAULT);
+    Roster before = small.cluster.rosters().newest();
+    Shard shard = before.shards().getFirst();
+    NodeId leaving =
+        before.members().stream()
+            .map(Member::id)
+            .filter(node -> !shard.group().contains(node))
+            .findFirst()
+            .orElseThrow();
+    Database host = on(small.cluster.machine(before, shard.owner()));
+    host.drain(leaving);
+    small.awaitUntil(() -> host.status().roster().member(leaving).isEmpty());
+    small.define(host, "CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    assertThat(small.countRows(host, "SELECT * FROM t")).isZero();
+  }
+
+  @Test
   void aGuestThatHoldsAnEpochUpIsNamedAndItsHostIsNot() {
     Machine writer = owners.getFirst();
     var _ = putFor(writer, SECOND);

@@ -1,13 +1,11 @@
 package dev.dunlin.sim;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import dev.dunlin.core.WriteId;
-import dev.dunlin.core.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
+import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Member;
@@ -22,8 +20,10 @@ import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

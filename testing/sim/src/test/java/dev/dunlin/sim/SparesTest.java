@@ -25,6 +25,8 @@ class SparesTest {
   /** The first byte of the trees' messages. */
   private static final byte EXCHANGE_TAG = 4;
 
+  private static final byte LOG_TAG = 2;
+
   private final Console console = Console.withSpares(12, 2, Settings.DEFAULT);
   private final Cluster cluster = console.cluster;
   private final CutAudit audit = new CutAudit();
@@ -108,7 +110,7 @@ class SparesTest {
   void aSpareThatHasLostRowsForGoodStartsOverAndNoTermEnds() {
     long routing = roster().routing();
     third.ignore(SparesTest::isExchange);
-    console.scheduler.runFor(4 * SECOND);
+    console.scheduler.runFor(9 * SECOND);
     third.ignore(_ -> false);
     console.awaitUntil(() -> third.spareLagMillis().isEmpty());
     console.awaitUntil(() -> third.spareLagMillis().orElse(Long.MAX_VALUE) == 0);
@@ -137,6 +139,43 @@ class SparesTest {
     assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 2 * SECOND)).isTrue();
     console.scheduler.runFor(SECOND);
     assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
+  void aSpareWhoseLogIsBehindItsCheckpointAsksForANewRoutingTerm() {
+    List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.99));
+    console.awaitUntil(
+        () -> standby.spareLagMillis().isEmpty() && third.spareLagMillis().isEmpty());
+    standby.machine().setLoad(0.5);
+    console.awaitUntil(() -> standby.logLines().contains("it runs its shard as a spare again"));
+    console.scheduler.runFor(SECOND / 10);
+    standby.hold(message -> message[0] == LOG_TAG);
+    console.awaitUntil(() -> standby.spareLagMillis().isPresent());
+
+    long routing = roster().routing();
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    assertThat(console.scheduler.poll(() -> roster().routing() > routing, 2 * SECOND)).isTrue();
+    standby.hold(_ -> false);
+  }
+
+  @Test
+  void aSpareThatLagsThroughANewRoutingTermCostsNoOtherOne() {
+    NodeProcess lagging = nodeOf(roster().shards().get(1), 1);
+    lagging.stallWorkers(2 * SECOND);
+    console.scheduler.runFor(SECOND);
+    // This begins a routing term, since the new owner has no state.
+    List.of(standby, third).forEach(spare -> spare.bar(_ -> true));
+    console.scheduler.runFor(SECOND / 5);
+    long first = roster().routing();
+    cluster.stop(owner.machine(), Cluster.Ending.KILL);
+    console.awaitUntil(() -> roster().routing() > first);
+    List.of(standby, third).forEach(spare -> spare.bar(_ -> false));
+    console.scheduler.runFor(2 * SECOND);
+
+    long second = roster().routing();
+    cluster.stop(nodeOf(roster().shards().get(2), 0).machine(), Cluster.Ending.KILL);
+    console.scheduler.runFor(3 * SECOND);
+    assertThat(roster().routing()).isEqualTo(second);
   }
 
   @Test

@@ -520,10 +520,10 @@ public sealed interface Command {
   }
 
   static boolean isRegister(byte[] encoded) {
- return encoded.length > 0 && encoded[0] == REGISTER;
-}
+    return encoded.length > 0 && encoded[0] == REGISTER;
+  }
 
- static boolean isDecide(byte[] encoded) {
+  static boolean isDecide(byte[] encoded) {
     return encoded[0] == DECIDE;
   }
 

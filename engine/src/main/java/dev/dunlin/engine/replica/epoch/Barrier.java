@@ -1,9 +1,5 @@
 package dev.dunlin.engine.replica.epoch;
 
-import dev.dunlin.core.NodeId;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.Set;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
@@ -23,7 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +46,8 @@ record Barrier(
     Map<Long, Long> nodesByDigest,
     Map<RelationId, HorizonSteps.Limit> horizonLimits,
     ReadAheadLane readAhead,
-    long standInCount, Set<NodeId> leadingSpares) {
+    long standInCount,
+    Set<NodeId> leadingSpares) {
   private static final int NOTICES = 0;
   private static final int STATE = 1;
   private static final int CLOCKS = 2;
@@ -54,7 +55,7 @@ record Barrier(
 
   private static final int STAND_INS = 7;
   private static final int NO_NODE = -1;
- private static final int DIGESTS = 116;
+  private static final int DIGESTS = 116;
   private static final List<Type> NOTICE_TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.UNKNOWN);
   private static final List<Type> STATE_TYPES = List.of(Type.BIGINT, Type.BIGINT);
 
@@ -91,8 +92,8 @@ record Barrier(
   }
 
   /** Marks a spare's part, with the spare that leads its log, if one does. */
- static Section standIn(Optional<NodeId> leader) {
- return counted(STAND_INS, leader.map(NodeId::number).orElse(NO_NODE));
+  static Section standIn(Optional<NodeId> leader) {
+    return counted(STAND_INS, leader.map(NodeId::number).orElse(NO_NODE));
   }
 
   static Section digest(long ofRules) {
@@ -178,6 +179,9 @@ record Barrier(
         horizonLimits,
         readAhead,
         standIns.values().stream().mapToLong(Long::longValue).sum(),
- standIns.keySet().stream().filter(node -> node != NO_NODE).map(node -> new NodeId(node.intValue())).collect(Collectors.toSet()));
+        standIns.keySet().stream()
+            .filter(node -> node != NO_NODE)
+            .map(node -> new NodeId(node.intValue()))
+            .collect(Collectors.toSet()));
   }
 }

@@ -1,10 +1,9 @@
 package dev.dunlin.engine.replica.epoch;
 
-import java.util.Set;
-import dev.dunlin.core.NodeId;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Bytes;
+import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +102,7 @@ public final class Epochs {
   private boolean isPromoted;
   private long lastBarrier;
   private long standInCount;
- private Set<NodeId> leadingSpares = Set.of();
+  private Set<NodeId> leadingSpares = Set.of();
   private @Nullable ResumePoint start;
   private @Nullable LogApplier replay;
   private @Nullable Forwarding forwarding;
@@ -196,6 +196,17 @@ public final class Epochs {
     replay.inherit(copy, inheritance.forwarded(), exchangeSender);
     writeRoute.forgetThrough(copy.finished());
     return OptionalLong.of(Math.max(silentThrough, copy.finished()));
+  }
+
+  /** Whether an owner cannot go on without a round. Subscribers can fetch what a feed has lost. */
+  public boolean needs(int route, long epoch) {
+    return switch (route) {
+      case Routes.HANDSHAKE -> start == null;
+      case Routes.BARRIER -> epoch >= catalogHistory.current();
+      case Routes.WRITE_OUTCOMES ->
+          epoch >= writeRoute.oldestUnanswered() || epoch > localShards.finished();
+      default -> Routes.isForShards(route) && epoch > localShards.finished();
+    };
   }
 
   /** Whether another replica has trimmed a log past this node's place in it. */
@@ -529,7 +540,7 @@ public final class Epochs {
   private void resumeAsSpare(Lead lead) {
     log.lookAhead(lead.shard())
         .ifPresent(tail -> {
-          silentThrough = Math.max(silentThrough, tail.after());
+          silentThrough = Math.max(silentThrough, Math.max(tail.after(), lead.firstLive() - 1));
           begin(ResumePoint.withinTerm(shardCount(), 0, tail.after(), lead.firstLive()));
         });
   }
@@ -625,12 +636,12 @@ public final class Epochs {
   /** For how many shards a spare spoke in that barrier. */
   public long standInCount() {
     return standInCount;
-}
+  }
 
-/** The spares that led their logs, by that barrier. */
- public Set<NodeId> leadingSpares() {
- return leadingSpares;
-}
+  /** The spares that led their logs, by that barrier. */
+  public Set<NodeId> leadingSpares() {
+    return leadingSpares;
+  }
 
   /** By the tag of a build's scan, how far all shards had read ahead at the last barrier. */
   public Map<Long, Long> readAhead() {
@@ -649,7 +660,7 @@ public final class Epochs {
       if (epoch == catalogHistory.current() - 1 && epoch > lastBarrier) {
         lastBarrier = epoch;
         standInCount = barrier.standInCount();
- leadingSpares = barrier.leadingSpares();
+        leadingSpares = barrier.leadingSpares();
         catalogHistory.rulesAt(epoch).ifPresent(before -> heed(barrier, before));
       }
     }

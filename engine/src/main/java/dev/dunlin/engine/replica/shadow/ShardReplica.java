@@ -207,7 +207,8 @@ final class ShardReplica {
         return;
       }
       if (step instanceof Step.Input input) {
-        localShard.take(input.command().array(), epochCatalog, !source.isAwaited(input.command().array()));
+        localShard.take(
+            input.command().array(), epochCatalog, !source.isAwaited(input.command().array()));
         if (Command.isOfPiece(input.command().array())
             || Command.isRoutedWrites(input.command().array())) {
           readiness.tookWrite();
