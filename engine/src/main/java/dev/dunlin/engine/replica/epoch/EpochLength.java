@@ -26,6 +26,11 @@ sealed interface EpochLength permits LengthByWork, LengthByLoad {
 
   long millis();
 
+  /** The length of an epoch that a reader waits for, and that has no stream of writes. */
+  default long millisForReader() {
+    return leastMillis();
+  }
+
   /** Whether this node's barrier should say that it is short of CPU. Parts are from 0 to 1. */
   boolean isShortOfCpu(double coresBusyPart, double workersBusyPart);
 

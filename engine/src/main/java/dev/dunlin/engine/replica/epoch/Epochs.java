@@ -358,7 +358,7 @@ public final class Epochs {
   }
 
   public void want(long version) {
-    pace.want(version);
+    pace.wantForReader(version);
   }
 
   /** Has cuts come soon, even with no input, until one from this epoch on is safe. */

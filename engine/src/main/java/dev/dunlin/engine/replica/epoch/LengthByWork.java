@@ -29,6 +29,9 @@ final class LengthByWork implements EpochLength {
    */
   private static final int TIMED_EPOCHS = 15;
 
+  /** While CPU time is to spare, readers may keep the cluster in epochs for half of the time. */
+  private static final double READER_LENGTH_OVER_WORK = 2;
+
   /** The multiple rises far faster than it falls, since an overload costs more than a wait. */
   private static final double RISE_PER_MILLI = 0.0025;
 
@@ -67,6 +70,15 @@ final class LengthByWork implements EpochLength {
         Math.min(FRESH_LENGTH_OVER_WORK_MAX * workMillis, 2 * (FRESH_ENOUGH_MILLIS - workMillis));
     long pacedMillis = Math.round(lengthOverWork * (double) workMillis);
     return Math.clamp(Math.max(freshMillis, pacedMillis), leastMillis, millisMax);
+  }
+
+  /** A client that sends one query after another waits a whole epoch for each. */
+  @Override
+  public long millisForReader() {
+    double multiple = READER_LENGTH_OVER_WORK * lengthOverWork / LENGTH_OVER_WORK_MIN;
+    return finishedCount == 0
+        ? leastMillis
+        : Math.min(leastMillis, Math.round(multiple * (double) Math.max(1, workMillis)));
   }
 
   /** Busy workers show in the time to finish. */

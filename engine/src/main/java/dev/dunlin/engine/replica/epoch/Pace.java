@@ -72,6 +72,7 @@ public final class Pace {
   private boolean isHurried;
   private boolean isOutrun;
   private long wanted;
+  private long wantedForReader;
   private long wantedInTime;
   private long wantedAtOnce;
   private long closedElsewhere;
@@ -97,9 +98,13 @@ public final class Pace {
     return new BatchingSender(sender, clock, epochMillis / HOLDS_IN_EPOCH);
   }
 
-  /** The epoch has inputs, or a reader waits for it. */
+  /** The epoch has inputs. */
   void want(long epoch) {
     wanted = Math.max(wanted, epoch);
+  }
+
+  void wantForReader(long epoch) {
+    wantedForReader = Math.max(wantedForReader, epoch);
   }
 
   /**
@@ -174,6 +179,8 @@ public final class Pace {
       millis = hurriedMillis;
     } else if (epoch <= wantedInTime) {
       millis = length.millis();
+    } else if (epoch <= wantedForReader) {
+      millis = length.millisForReader();
     } else if (epoch <= wanted || isCutAwaited) {
       millis = epochMillis;
     }

@@ -108,6 +108,22 @@ class PaceTest {
   }
 
   @Test
+  void aReaderWaitsLessOnlyWhileEpochsAreCheapAndCpuIsToSpare() {
+    assertThat(readersWaitAfter(0.3, 2)).isEqualTo(4);
+    assertThat(readersWaitAfter(0.3, 15)).isEqualTo(EPOCH_MILLIS);
+    assertThat(readersWaitAfter(1, 3)).isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
+  void aReaderDoesNotShortenTheEpochsOfAStream() {
+    var _ = lengthAfter(10_000, 0.3, 2);
+    pace.wantForReader(lastEpoch + 1);
+
+    assertThat(pace.dueAtMillis(lastEpoch + 1, false) - pace.closedAtMillis())
+        .isEqualTo(EPOCH_MILLIS);
+  }
+
+  @Test
   void aFewSlowEpochsDoNotLengthenTheNext() {
     assertThat(lengthAfter(10_000, 0.3, 30)).isEqualTo(EPOCH_MILLIS);
     assertThat(lengthAfter(1_000, 0.3, 200)).isEqualTo(EPOCH_MILLIS);
@@ -144,6 +160,13 @@ class PaceTest {
     assertThat(lengthAfter(20_000, 0.3, 100)).isEqualTo(least);
     workersBusyPart = 0.9;
     assertThat(lengthAfter(6_000, 0.3, 100)).isGreaterThan(2 * least);
+  }
+
+  private long readersWaitAfter(double cpuPart, long workMillis) {
+    var _ = lengthAfter(10_000, cpuPart, workMillis);
+    pace.closed(++lastEpoch);
+    pace.wantForReader(lastEpoch + 1);
+    return pace.dueAtMillis(lastEpoch + 1, false) - pace.closedAtMillis();
   }
 
   private Pace paceOf(Roster roster) {
