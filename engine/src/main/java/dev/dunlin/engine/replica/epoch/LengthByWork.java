@@ -72,11 +72,14 @@ final class LengthByWork implements EpochLength {
     return Math.clamp(Math.max(freshMillis, pacedMillis), leastMillis, millisMax);
   }
 
-  /** A client that sends one query after another waits a whole epoch for each. */
+  /**
+   * A client that sends one query after another waits a whole epoch for each. In a large cluster
+   * even an empty epoch takes too many messages to hurry for it.
+   */
   @Override
   public long millisForReader() {
     double multiple = READER_LENGTH_OVER_WORK * lengthOverWork / LENGTH_OVER_WORK_MIN;
-    return finishedCount == 0
+    return finishedCount == 0 || shortageMillis > 0
         ? leastMillis
         : Math.min(leastMillis, Math.round(multiple * (double) Math.max(1, workMillis)));
   }
