@@ -45,7 +45,11 @@ public final class KeyCache {
   /** Fewer keys with no rows are not worth a pass over the table. */
   private static final int EMPTIED_KEYS_MIN = 16;
 
-  private static final int GROWTH_PART_MIN = 8;
+  /**
+   * With an eighth, the passes for expired keys took 5% of a node under short windows. If memory is
+   * short, those keys are the first to be evicted anyway.
+   */
+  private static final int GROWTH_PART_MIN = 2;
   private static final int IDLE_AGES_MAX = 2;
   private static final int RELUCTANCE_MAX = 64;
   private static final int SAMPLES = 16;
