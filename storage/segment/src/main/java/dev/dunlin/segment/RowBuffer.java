@@ -105,8 +105,9 @@ final class RowBuffer implements AutoCloseable {
   }
 
   /**
-   * Whether the lane that starts at a place has one number for all rows, as windows, weights and the
-   * sums of idle calls often have. That takes a few cycles for 64 rows, and ends at the first change.
+   * Whether the lane that starts at a place has one number for all rows, as windows, weights and
+   * the sums of idle calls often have. That takes a few cycles for 64 rows, and ends at the first
+   * change.
    */
   boolean isConstant(int at) {
     return size < 2 || Arrays.equals(cells, at, at + size - 1, cells, at + 1, at + size);

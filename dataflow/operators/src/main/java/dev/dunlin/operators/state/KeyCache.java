@@ -50,6 +50,7 @@ public final class KeyCache {
    * short, those keys are the first to be evicted anyway.
    */
   private static final int GROWTH_PART_MIN = 2;
+
   private static final int IDLE_AGES_MAX = 2;
   private static final int RELUCTANCE_MAX = 64;
   private static final int SAMPLES = 16;

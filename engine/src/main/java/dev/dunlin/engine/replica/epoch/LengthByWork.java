@@ -32,6 +32,9 @@ final class LengthByWork implements EpochLength {
   /** While CPU time is to spare, readers may keep the cluster in epochs for half of the time. */
   private static final double READER_LENGTH_OVER_WORK = 2;
 
+  /** Shards keep at most 1,000 past versions for long reads, and those must span 5 s. */
+  private static final long READER_MILLIS_MIN = 5;
+
   /** The multiple rises far faster than it falls, since an overload costs more than a wait. */
   private static final double RISE_PER_MILLI = 0.0025;
 
@@ -81,7 +84,7 @@ final class LengthByWork implements EpochLength {
     double multiple = READER_LENGTH_OVER_WORK * lengthOverWork / LENGTH_OVER_WORK_MIN;
     return finishedCount == 0 || shortageMillis > 0
         ? leastMillis
-        : Math.min(leastMillis, Math.round(multiple * (double) Math.max(1, workMillis)));
+        : Math.clamp(Math.round(multiple * (double) workMillis), READER_MILLIS_MIN, leastMillis);
   }
 
   /** Busy workers show in the time to finish. */

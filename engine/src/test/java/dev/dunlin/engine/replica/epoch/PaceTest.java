@@ -109,7 +109,8 @@ class PaceTest {
 
   @Test
   void aReaderWaitsLessOnlyWhileEpochsAreCheapAndCpuIsToSpare() {
-    assertThat(readersWaitAfter(0.3, 2)).isEqualTo(4);
+    assertThat(readersWaitAfter(0.3, 1)).isEqualTo(5);
+    assertThat(readersWaitAfter(0.3, 4)).isEqualTo(8);
     assertThat(readersWaitAfter(0.3, 15)).isEqualTo(EPOCH_MILLIS);
     assertThat(readersWaitAfter(1, 3)).isEqualTo(EPOCH_MILLIS);
   }
