@@ -60,7 +60,7 @@ final class ChaosCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description =
-          "none, or some of kill, restart, rolling, kill-several, kill-all, kill-again, pause, stutter, empty-disk, old-disk, flipped-bit, cold-start, rollback, partition, partial, one-way, links, mixed, join, grow, drain and remove. Default: all.")
+          "none, or some of kill, restart, rolling, kill-several, kill-all, kill-again, pause, stutter, leaders, empty-disk, old-disk, flipped-bit, cold-start, rollback, partition, partial, one-way, links, mixed, join, grow, drain and remove. Default: all.")
   @Nullable List<String> faults;
 
   @Option(

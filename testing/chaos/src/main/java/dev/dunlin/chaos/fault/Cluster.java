@@ -6,6 +6,7 @@ import dev.dunlin.chaos.Patience;
 import dev.dunlin.chaos.history.Promise;
 import dev.dunlin.chaos.history.Recorder;
 import dev.dunlin.client.DunlinClient;
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +92,11 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** The nodes that keep a shard's log. A write needs {@code quorum}, with the owner among them. */
-  record Keepers(int owner, List<Integer> others, int quorum) {}
+  record Keepers(int owner, List<Integer> followers, List<Integer> witnesses, int quorum) {
+    List<Integer> others() {
+      return Lists.concat(followers, witnesses);
+    }
+  }
 
   /** Those of the shard that is this far through the list, from 0 to under 1. */
   Keepers keepersOfShard(double fraction) throws IOException {
@@ -102,11 +107,10 @@ public final class Cluster implements AutoCloseable {
       String shard =
           "(SELECT * FROM dunlin.shards ORDER BY shard_id LIMIT 1 OFFSET %d) AS shard"
               .formatted(offset);
-      String isOther =
-          "node_id IN (second_replica, third_replica) OR node_id::text = ANY (string_to_array(witnesses, ', '))";
       return new Keepers(
           membersWhere(connection, shard, "node_id = owner").getFirst(),
-          membersWhere(connection, shard, isOther),
+          membersWhere(connection, shard, "node_id IN (second_replica, third_replica)"),
+          membersWhere(connection, shard, "node_id::text = ANY (string_to_array(witnesses, ', '))"),
           (int) Jdbc.number(connection, "SELECT log_quorum FROM " + shard));
     } catch (SQLException e) {
       throw new IOException("a whole cluster did not list its shards", e);

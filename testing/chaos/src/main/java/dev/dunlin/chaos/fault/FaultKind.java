@@ -13,6 +13,7 @@ public enum FaultKind {
   KILL_AGAIN,
   PAUSE,
   STUTTER,
+  LEADERS,
   EMPTY_DISK,
   OLD_DISK,
   FLIPPED_BIT,

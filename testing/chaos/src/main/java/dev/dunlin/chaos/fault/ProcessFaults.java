@@ -12,6 +12,13 @@ record ProcessFaults(Scene scene, Cluster cluster) {
   /** Longer than any time limit of a node, so that one which stops waiting is found out. */
   private static final int LATE_MILLIS = 16_000;
 
+  private static final int LEADER_PAUSE_COUNT = 30;
+
+  /** From just under a spare's patience with a late close, to well under a node's time to die. */
+  private static final int LEADER_PAUSE_MILLIS_MIN = 30;
+
+  private static final int LEADER_PAUSE_MILLIS_MAX = 300;
+
   enum Damage {
     EMPTY("empty disk"),
     OLD("old disk"),
@@ -81,6 +88,32 @@ record ProcessFaults(Scene scene, Cluster cluster) {
       cluster.signal("CONT", nodes);
       scene.sleepUpTo(500);
     }
+    scene.end();
+  }
+
+  /**
+   * Pauses a shard's owner again and again, too briefly for a roster, so that a spare takes its log
+   * over. Each pause outlasts an epoch, and so holds up a close. Half of the time a spare is paused
+   * too while it may lead, and the two wake in any order.
+   */
+  void pauseLeaders() throws IOException, InterruptedException {
+    Cluster.Keepers keepers = cluster.keepersOfShard(scene.random.nextDouble());
+    long takeoversBefore = scene.takeovers();
+    scene.begin("brief pauses of owner " + keepers.owner() + " and of " + keepers.followers());
+    for (int i = 0; i < LEADER_PAUSE_COUNT; i++) {
+      List<Integer> leaders =
+          List.of(keepers.owner(), scene.shuffled(keepers.followers()).getFirst())
+              .subList(0, 1 + scene.random.nextInt(2));
+      for (int node : leaders) {
+        cluster.signal("STOP", List.of(node));
+        Thread.sleep(scene.random.nextInt(LEADER_PAUSE_MILLIS_MIN, LEADER_PAUSE_MILLIS_MAX));
+      }
+      for (int node : scene.shuffled(leaders)) {
+        cluster.signal("CONT", List.of(node));
+        scene.sleepUpTo(LEADER_PAUSE_MILLIS_MAX);
+      }
+    }
+    scene.recorder.say("  takeovers: " + (scene.takeovers() - takeoversBefore));
     scene.end();
   }
 

@@ -74,6 +74,11 @@ final class Scene {
     Thread.sleep(random.nextInt(millis));
   }
 
+  /** How often the running members have taken a log over, since each started. */
+  long takeovers() throws InterruptedException {
+    return load.sumOfCounter("dunlin_takeovers_total", cluster.members());
+  }
+
   /** Notes that a fault is in force from now. */
   void begin(String description) {
     what = description;

@@ -86,6 +86,7 @@ public final class Schedule {
       case KILL_AGAIN -> processes.killAgain();
       case PAUSE -> processes.pause(scene.pickFew());
       case STUTTER -> processes.stutter();
+      case LEADERS -> processes.pauseLeaders();
       case EMPTY_DISK -> processes.spoil(Damage.EMPTY);
       case OLD_DISK -> processes.spoil(Damage.OLD);
       case FLIPPED_BIT -> processes.spoil(Damage.FLIPPED);

@@ -9,6 +9,9 @@ import dev.dunlin.chaos.history.Query;
 import dev.dunlin.chaos.history.Recorder;
 import dev.dunlin.client.ClientOptions;
 import dev.dunlin.client.DunlinClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +86,26 @@ public final class Load implements AutoCloseable {
     }
     long version = stage.newestBatch().version();
     return Patience.await(() -> stage.shownVersion() >= version);
+  }
+
+  /** Adds up a counter of the nodes' metrics. A node that does not answer counts for nothing. */
+  public long sumOfCounter(String name, List<Integer> nodes) throws InterruptedException {
+    long sum = 0;
+    try (Http http = new Http(stage.addresses)) {
+      for (int node : nodes) {
+        try {
+          sum +=
+              http.send(http.request(node, "/metrics"), HttpResponse.BodyHandlers.ofLines())
+                  .body()
+                  .filter(line -> line.startsWith(name + " "))
+                  .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
+                  .sum();
+        } catch (IOException | UncheckedIOException e) {
+          stage.recorder.say("  node " + node + " gave no metrics: " + e);
+        }
+      }
+    }
+    return sum;
   }
 
   /** Stops the writes, reads everything once more, and lets the subscribers get that far. */
