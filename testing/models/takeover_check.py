@@ -26,7 +26,7 @@ Messages are late, lost or reordered: each answer, and the sync of each record, 
 Checked: of any two logs that are ever committed or trimmed away, one is a prefix of the other.
 That is both "nothing saved is lost" and "a version has one meaning". A record is named by its
 ballot and its index. The model leaves out damaged blocks, and takes Paxos for rosters as right.
-The code also requires the leader's own sync and a spread over machines, which only rule commits out.
+The code also requires some replica's sync and a spread over machines, which only rule commits out.
 """
 
 from __future__ import annotations

@@ -37,6 +37,9 @@ final class Leader implements Role {
   @SuppressWarnings("ArrayRecordComponent") // Payloads are large, and are never compared.
   private record Append(Kind kind, byte[] payload) {}
 
+  /** Its own disk may lag by so many pieces, which wait in memory. Then commits wait for it. */
+  private static final long UNSYNCED_PIECES_MAX = 8;
+
   private final int shard;
   private final Storage storage;
   private final RecordIndex recordIndex;
@@ -48,6 +51,9 @@ final class Leader implements Role {
 
   /** Its own place among the keepers. */
   private final int place;
+
+  /** The replicas are the first of the keepers. */
+  private final int replicaCount;
 
   private final Survey survey;
   private final Recovery recovery;
@@ -66,6 +72,8 @@ final class Leader implements Role {
 
   private long synced;
   private long committed;
+  private long addedBytes;
+  private long syncedBytes;
 
   /** The other holders that are up. */
   private final List<NodeId> mates = new ArrayList<>();
@@ -104,6 +112,7 @@ final class Leader implements Role {
     quorum = new Quorum(shard, roster);
     List<NodeId> keepers = shard.keepers();
     place = keepers.indexOf(self);
+    replicaCount = shard.group().size();
     proof = new LeadProof(this.shard, keepers, place, quorum, post, moments);
     for (int keeper = 0; keeper < keepers.size(); keeper++) {
       if (keeper != place) {
@@ -194,7 +203,9 @@ final class Leader implements Role {
       trimWanted = Math.max(trimWanted, throughEpoch);
       return;
     }
-    Base base = recordIndex.closeUpTo(throughEpoch, Math.min(committed, readersPassed.getAsLong()));
+    Base base =
+        recordIndex.closeUpTo(
+            throughEpoch, Math.min(Math.min(committed, synced), readersPassed.getAsLong()));
     if (base.epoch() > recordIndex.base().epoch()) {
       storage.moveBase(shard, base);
       announceBase();
@@ -301,24 +312,29 @@ final class Leader implements Role {
             committed,
             payload.length,
             Header.checksumOf(payload));
-    storage.add(new LogRecord(header, payload));
+    LogRecord record = new LogRecord(header, payload);
+    addedBytes += record.storedBytes();
+    storage.add(record);
   }
 
   private void awaitSync() {
     long index = recordIndex.last();
+    long bytes = addedBytes;
     storage.whenSynced(
         shard,
         () -> {
           synced = index;
+          syncedBytes = bytes;
           commit();
         });
   }
 
   /**
    * A record before the opening one has an older stamp, so a rival tail could outrank it even once
-   * a quorum has it. It is committed only with the opening record. And the leader's own sync is
-   * always among the quorum's, since it lets go of the memory of records that it may have to send
-   * again.
+   * a quorum has it. It is committed only with the opening record.
+   *
+   * <p>A wide quorum need not have the leader, so its slow disk holds up nothing. It must have some
+   * replica, since the three replicas are taken to have every commit between them.
    */
   private void commit() {
     long[] everyone = new long[1 + followers.size()];
@@ -328,18 +344,22 @@ final class Leader implements Role {
             keeper == place
                 ? synced
                 : followers.get(keeper < place ? keeper : keeper - 1).synced());
-    long reached = Math.min(synced, quorum.committed(everyone));
+    long onReplica = Arrays.stream(everyone, 0, replicaCount).max().orElseThrow();
+    boolean mayLag =
+        synced >= opening && addedBytes - syncedBytes <= UNSYNCED_PIECES_MAX * storage.pieceBytes();
+    long reached = Math.min(mayLag ? onReplica : synced, quorum.committed(everyone));
     if (reached > committed && reached >= opening) {
       committed = reached;
       proof.committed(committed);
       recordIndex.noteCommitted(new Mark(storage.ballot(shard).stamp(), committed));
       recordIndex.allowReading(committed);
-      recordIndex.allowRelease(committed);
-      recordIndex.release(readersPassed.getAsLong());
       followers.forEach(this::tellCommitted);
       doDeferred();
       advanced.run();
     }
+    // It may have to send the records again, and reads only synced ones from its disk.
+    recordIndex.allowRelease(Math.min(committed, synced));
+    recordIndex.release(readersPassed.getAsLong());
   }
 
   private void doDeferred() {

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 /** Uses one shard's log as the engine would, through any owner, and checks all that it gives. */
 final class ShardModel {
   /** It names one unbroken time in which a node leads. */
-  private record Turn(long routing, NodeId node, int depositions) {}
+  private record Turn(long routing, InputLog process, int depositions) {}
 
   /** The shard as one leader has it in one turn. */
   private static final class Tenure {
@@ -169,6 +169,6 @@ final class ShardModel {
   }
 
   private Turn turnOf(TestGroup.Node node) {
-    return new Turn(node.roster.routing(), node.id, node.depositions.getOrDefault(id, 0));
+    return new Turn(node.roster.routing(), node.log, node.depositions.getOrDefault(id, 0));
   }
 }

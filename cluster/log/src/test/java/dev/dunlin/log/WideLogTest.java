@@ -42,10 +42,27 @@ class WideLogTest {
   }
 
   @Test
-  void theOwnerHasSyncedAllThatItGives() {
-    owner.append(ID, new byte[1]);
+  void aCommitTakesSomeReplicaThoughNotTheLeader() {
+    stall(1, 2);
+    owner.append(ID, "first".getBytes(StandardCharsets.UTF_8));
     group.settleWithout(node(0));
     assertThat(drain()).isEmpty();
+
+    node(2).wake();
+    group.settleWithout(node(0));
+    assertThat(drain()).containsExactly("1:first");
+  }
+
+  @Test
+  void commitsWaitForALeaderWhoseDiskIsFarBehind() {
+    for (int record = 0; record < 20; record++) {
+      owner.append(ID, new byte[PIECE_BYTES]);
+      group.settleWithout(node(0));
+    }
+    assertThat(drain()).hasSize(7);
+
+    group.settle();
+    assertThat(drain()).hasSize(13);
   }
 
   @Test

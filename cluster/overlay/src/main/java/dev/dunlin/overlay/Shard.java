@@ -159,7 +159,7 @@ public record Shard(
 
   /**
    * Whether these nodes have every committed record between them, though they could fence nobody.
-   * Each commit is on the replica that led, and a term's opening record follows all earlier ones.
+   * Each commit is on some replica, and a term's opening record follows all earlier ones.
    */
   boolean isWholeOn(Predicate<NodeId> survives) {
     return canRecoverFrom(survives)

@@ -72,6 +72,7 @@ class LatenessTest {
     "OWNER,    SLOW_ROWS,  50,   90",
     "OWNER,    SLOW_CPU,   50,  130",
     "OWNER,    SLOW_LINK, 130,  300",
+    "OWNER,    SLOW_DISK,  50,   90",
     "OWNER,    PAUSES,     50,  110",
     "OWNER,    FREEZE,     50,  110",
     "OWNER,    KILL,       50,  110",
