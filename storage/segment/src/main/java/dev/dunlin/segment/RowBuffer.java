@@ -104,6 +104,19 @@ final class RowBuffer implements AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether the lane that starts at a place has one number for all rows, as windows, weights and the
+   * sums of idle calls often have. That takes a few cycles for 64 rows, and ends at the first change.
+   */
+  boolean isConstant(int at) {
+    return size < 2 || Arrays.equals(cells, at, at + size - 1, cells, at + 1, at + size);
+  }
+
+  /** At least so many numbers of any value, until the next call. */
+  int[] spareInts(int count) {
+    return workspace.ints(count);
+  }
+
   boolean hasCodes(int column) {
     return hasCodes[column];
   }
@@ -232,6 +245,9 @@ final class RowBuffer implements AutoCloseable {
     long[] all = cells;
     for (int lane = POSITIONS + 1; lane < starts.length; lane++) {
       int source = starts[lane];
+      if (isConstant(source)) {
+        continue;
+      }
       int target = spareAt;
       for (int row = 0; row < count; row++) {
         all[target + row] = all[source + rows[row]];

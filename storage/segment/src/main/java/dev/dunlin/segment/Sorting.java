@@ -91,18 +91,105 @@ final class Sorting {
     while (start < end && cells[at + end - 1] >= to) {
       end--;
     }
-    int count = 0;
+    System.arraycopy(cells, at + start, cells, at, end - start);
+    System.arraycopy(order, start, order, 0, end - start);
+
+    int count = end - start;
+    if (hasEqualNeighbours(at, count)) {
+      int[] pairs = rows.spareInts(2 * count + 2);
+      int pairsEnd = pairUp(order, at, count, pairs);
+      count =
+          areAlike(pairs, pairsEnd) && cannotOverflow()
+              ? foldPairs(order, at, count, pairs, pairsEnd)
+              : foldRowByRow(order, at, count);
+    }
+    return hasZeroWeight() ? dropZeros(order, at, count) : count;
+  }
+
+  private boolean hasEqualNeighbours(int at, int count) {
+    for (int next = at + 1; next < at + count; next++) {
+      if (cells[next] == cells[next - 1]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Lists each row that has the position of an earlier one, followed by the first row of that
+   * position, and says where the list ends. No processor could predict a branch for that.
+   */
+  private int pairUp(int[] order, int at, int count, int[] pairs) {
+    int end = 0;
+    int first = order[0];
+    for (int next = 1; next < count; next++) {
+      // Positions ascend, so this is all ones at a new one, and otherwise 0.
+      int isNew = (int) ((cells[at + next - 1] - cells[at + next]) >> (Long.SIZE - 1));
+      first ^= (first ^ order[next]) & isNew;
+      pairs[end] = order[next];
+      pairs[end + 1] = first;
+      end += 2 & ~isNew;
+    }
+    return end;
+  }
+
+  /** False only if unlike rows have the same position. */
+  private boolean areAlike(int[] pairs, int end) {
+    long difference = 0;
+    for (int at : identities) {
+      for (int pair = rows.isConstant(at) ? end : 0; pair < end; pair += 2) {
+        difference |= cells[at + pairs[pair]] ^ cells[at + pairs[pair + 1]];
+      }
+    }
+    return difference == 0;
+  }
+
+  private boolean cannotOverflow() {
+    long bits = 0;
+    for (int at : sums) {
+      for (int row = at, end = at + (rows.isConstant(at) ? 1 : rows.size()); row < end; row++) {
+        bits |= cells[row] ^ (cells[row] >> (Long.SIZE - 1));
+      }
+    }
+    return bits < Long.MAX_VALUE / (rows.size() + 1L);
+  }
+
+  /** It adds up one lane at a time, which then stays in the processor's cache. */
+  private int foldPairs(int[] order, int at, int count, int[] pairs, int end) {
+    for (int lane : sums) {
+      boolean isZero = cells[lane] == 0 && rows.isConstant(lane);
+      for (int pair = isZero ? end : 0; pair < end; pair += 2) {
+        cells[lane + pairs[pair + 1]] += cells[lane + pairs[pair]];
+      }
+    }
+    for (int pair = decimalSums.length == 0 ? end : 0; pair < end; pair += 2) {
+      addDecimals(pairs[pair], pairs[pair + 1]);
+    }
+    int kept = 1;
+    long last = cells[at];
+    for (int next = 1; next < count; next++) {
+      long position = cells[at + next];
+      cells[at + kept] = position;
+      order[kept] = order[next];
+      kept += (int) ((last - position) >>> (Long.SIZE - 1));
+      last = position;
+    }
+    return kept;
+  }
+
+  private int foldRowByRow(int[] order, int at, int count) {
+    int kept = 0;
     long last = -1;
-    for (int next = start; next < end; next++) {
+    for (int next = 0; next < count; next++) {
       long position = cells[at + next];
       int row = order[next];
-      if (position != last || !tryFold(row, order, at, count)) {
-        cells[at + count] = position;
-        order[count++] = row;
+      if (position != last || !tryFold(row, order, at, kept)) {
+        cells[at + kept] = position;
+        order[kept++] = row;
       }
       last = position;
     }
-    return hasZeroWeight() ? dropZeros(order, at, count) : count;
+    return kept;
   }
 
   /** Adds a row to its like among the last of those kept so far, which have its position. */
@@ -158,10 +245,14 @@ final class Sorting {
       }
       return false;
     }
+    addDecimals(row, into);
+    return true;
+  }
+
+  private void addDecimals(int row, int into) {
     for (int at : decimalSums) {
       cells[at + into] = rows.dictionary().codeOf(decimal(at + into).add(decimal(at + row)));
     }
-    return true;
   }
 
   private boolean isZero(int row) {

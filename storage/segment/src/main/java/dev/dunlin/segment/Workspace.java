@@ -18,6 +18,7 @@ final class Workspace {
   final PositionSort sort = new PositionSort();
   private long[] cells = {};
   private long[] blockCells = {};
+  private int[] ints = {};
   private BlockWriter blocks = new BlockWriter(0);
 
   private Workspace() {}
@@ -48,6 +49,13 @@ final class Workspace {
       blockCells = new long[count];
     }
     return blockCells;
+  }
+
+  int[] ints(int count) {
+    if (ints.length < count) {
+      ints = new int[count + count / 4];
+    }
+    return ints;
   }
 
   BlockWriter blockWriter(int rowsMax) {
