@@ -29,6 +29,12 @@ final class LengthByWork implements EpochLength {
    */
   private static final int TIMED_EPOCHS = 15;
 
+  /**
+   * Near the highest rate, epochs take longer to finish than the longest lasts, and so queue. While
+   * CPU time is short they then last as long as they take, up to this.
+   */
+  private static final long SATURATED_MILLIS_MAX = 300;
+
   /** The multiple rises far faster than it falls, since an overload costs more than a wait. */
   private static final double RISE_PER_MILLI = 0.0025;
 
@@ -62,7 +68,10 @@ final class LengthByWork implements EpochLength {
   public long millis() {
     double shortage =
         (lengthOverWork - LENGTH_OVER_WORK_MIN) / (LENGTH_OVER_WORK_MAX - LENGTH_OVER_WORK_MIN);
-    long millisMax = longestMillis + Math.round(shortage * (double) shortageMillis);
+    long millisMax =
+        Math.max(
+            longestMillis + Math.round(shortage * (double) shortageMillis),
+            Math.round(shortage * (double) Math.min(workMillis, SATURATED_MILLIS_MAX)));
     long freshMillis =
         Math.min(FRESH_LENGTH_OVER_WORK_MAX * workMillis, 2 * (FRESH_ENOUGH_MILLIS - workMillis));
     long pacedMillis = Math.round(lengthOverWork * (double) workMillis);
