@@ -4,11 +4,7 @@
 
 Under [3,000 unlike views](unlike-views.md), matching and projecting take 47% of the plan's time. Each view has its own tree of kernels, which gets a few rows in an epoch. So the time goes into calls, cache misses and the arrays between the calls.
 
-**The change is finished and parked, and is not in the product.** It gains 14% of the plan under unlike views, and changes no store and no result. It still lacks the whole suites of `server/node` and `testing/sim`.
-
-```sh
-git cherry-pick dc33bce6d^..c1ff9b109
-```
+The change gains 14% of the plan under unlike views, and changes no store and no result. It was parked for want of tests, and is in the product since `923232d16`.
 
 ## What it does
 
@@ -49,4 +45,4 @@ The full set ran beside them, and took 9% and 2% *more* in the same pairs. The m
 
 `RandomConditionsTest` compares 3,000 random conditions with an interpreter, on NULLs, errors, extreme numbers and coded texts. The tests of expressions, operators and the dataflow passed, as did `Format8Test` and 240 seeds of the simulator.
 About 80 random histories agreed with PostgreSQL before a time limit ended them. A run of 60 seeds with `--expiring` and `CarelessTest` met their time limits on the busy machine, with no result.
-Only the three nearest test classes ran again after the last rebase and the linter's changes.
+Once it was taken up again, those tests passed with the random histories, definitions, scans and typed views against PostgreSQL, `CarelessTest`, and the simulator's floods and retentions.

@@ -20,5 +20,5 @@ python3 bench/tollgate/make_queries.py --seed 70120 > q.sql
 | a new view is live, at p50 | 778 to 975 | 399 to 570 |
 | a replace is live, at p50 | 2,692 to 3,880 | 563 to 818 |
 
-The release's first run waited 17 s for its host, and was not sustained. Against its other two, **an event costs about 6% more, the p99 with no fault is 40% higher, and a kill holds acknowledgments a little longer.** The cause has not been sought.
+The release's first run waited 17 s for its host, and was not sustained. Against its other two, **an event costs about 6% more, the p99 with no fault is 40% higher, and a kill holds acknowledgments a little longer.** [A later entry](what-is-left-of-an-event.md#the-regression) has the cause of the CPU time, and runs in which both are better than the release.
 Backfills are two to five times as quick, from six new views and five replaces in each run.

@@ -64,6 +64,8 @@ A split by value would mend it, at the price of [one more round](where-the-time-
 
 ## What to try next
 
+[A later profile](what-is-left-of-an-event.md#what-lost) speaks against both under the full set.
+
 - **Fold later for the merchants' shuffle alone,** if runs of ten minutes show that merges are the largest gap. First bound it with `--checkpoint-millis 30000`, over a run that reaches the second level.
 - **Let unfollowed aggregates wait at the leaf.** Today their input waits at the root, but is matched and sent in every epoch. The leaf could hold the table's rows until the cut, and match them in large batches while it is idle.
   Stores would add up as today, so format 8's views would gain. A read would first ask every shard for the partials that it holds, and give those to `ViewRead` as unstored input. The epochs at which a leaf lets go must be logged, or a replay would send rows twice.
