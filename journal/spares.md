@@ -120,8 +120,5 @@ Built: spares wherever there are guests, the race, halts, catching up, resting, 
 2. **A spare that falls behind loses its caches.** It becomes a new warm standby, and refills them. To keep them, a worker must stop exactly at a cut and pass its `LsmTree` and `Flow` to a `CacheWarmer`, dropping the caches that warming does not update.
    `WarmStandbys` could then be a state of `ShardReplica`. An owner that hands over also starts again from nothing.
 3. **Builds do not give way to spares.** A build that keeps a machine over 80% for 10 s makes spares rest.
-4. **A change of owner still begins a routing term,** which restarts every exchange. That is the takeover's third step, and its order is:
-   - A spare ends the barrier's rounds and the feeds' in its own `SpareTrees` (`Routes.isForShards`), so that it needs no host.
-   - `Places.ofShards` gives every shard a place, also the second of one owner, and a node has one `Trees` for each place that it runs. `SpareTrees` and `TermRuntime`'s trees become one class.
-   - Today an owner's messages make the trees complete. Once none is special, a runner must resend from `Sent` when a receiver asks, and that replaces the handshake for a single death.
-   - A flood must then be decided alike on all runners, by a bound in the log, since no one runner's meter will be the owner's.
+
+A change of owner used to begin a routing term too. [It no longer does](terms-that-outlive-owners.md).

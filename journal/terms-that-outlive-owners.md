@@ -63,8 +63,20 @@ Sixty simulated nodes had 20 shards on two hops, with takeover. The bystander wa
 
 The second kill shows what a routing term still costs. The returned nodes had been seated in other groups than their homes, so a new replica now goes to its home if loads allow.
 
+## What real nodes showed
+
+The simulator's numbers did not carry over at first. It had hidden two things:
+
+- Its bystander does not register the names of its writes. Real keyed writes do, and [that waited for the stalled owner](bugs/keyed-write-waits-for-a-stalled-owner.md).
+- Its spares never lagged when a term began. On 120 real nodes some did, and every later promotion [began a needless routing term](bugs/promotion-begins-a-needless-routing-term.md), of 9 to 12 s.
+
+`bench/stalls` has not yet shown the goal. Thirteen nodes shared four busy cores, so spares often rested, and a shard with no running spare has nobody to take over.
+Over runs before and after that first fix, the p99 was 205 to 490 ms when quiet, 0.6 to 1.0 s with a killed owner, and 1.2 to 2.0 s with a frozen one.
+
 ## What is left
 
 1. **The handshake still waits for every owner.** It is needed after a split, a cold start, or a promotion that fails. An owner that stalls just then holds everybody up until it is voted out.
 2. **A stalled owner costs its senders memory** until it is voted out. Leaving its messages out would be safe, since it can ask. But in a large backfill they would often be gone by then, and that takes a routing term.
 3. **An owner that hands over starts again** as a new spare, and so does a spare that falls behind, with empty caches.
+4. **Direct requests wait for a stalled owner,** until it is voted out: reads, commits, and writes that do not go by the write route. Only the registration of names has a detour.
+5. **A keeper that lags for good stays a keeper.** It costs no wait while four others keep up, but the shard has one loss less to spare. And the disk's bound on a flood does not count witnesses.

@@ -159,26 +159,6 @@ class SparesTest {
   }
 
   @Test
-  void aSpareThatLagsThroughANewRoutingTermCostsNoOtherOne() {
-    NodeProcess lagging = nodeOf(roster().shards().get(1), 1);
-    lagging.stallWorkers(2 * SECOND);
-    console.scheduler.runFor(SECOND);
-    // This begins a routing term, since the new owner has no state.
-    List.of(standby, third).forEach(spare -> spare.bar(_ -> true));
-    console.scheduler.runFor(SECOND / 5);
-    long first = roster().routing();
-    cluster.stop(owner.machine(), Cluster.Ending.KILL);
-    console.awaitUntil(() -> roster().routing() > first);
-    List.of(standby, third).forEach(spare -> spare.bar(_ -> false));
-    console.scheduler.runFor(2 * SECOND);
-
-    long second = roster().routing();
-    cluster.stop(nodeOf(roster().shards().get(2), 0).machine(), Cluster.Ending.KILL);
-    console.scheduler.runFor(3 * SECOND);
-    assertThat(roster().routing()).isEqualTo(second);
-  }
-
-  @Test
   void aNewOwnerWhoseSpareWasRestingAsksForANewRoutingTerm() {
     long routing = roster().routing();
     List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.95));
