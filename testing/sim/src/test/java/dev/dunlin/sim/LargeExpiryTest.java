@@ -69,6 +69,21 @@ class LargeExpiryTest {
     assertThat(changesOf(live)).containsEntry("EXPIRE EXPIRY", 90);
   }
 
+  /** Only the first step is sure to be sampled. */
+  @Test
+  void aLargeWindowAfterASmallOneComesAsExpired() {
+    insert(-4, 2, now.minus(Duration.ofDays(60)));
+    shop.view("v", DAILY);
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+    shop.define("ALTER TABLE events SET (event_time = 'at', retention = '50 days')");
+    shop.console.scheduler.runFor(15_000_000);
+
+    expire();
+
+    assertThat(changesOf(live)).isEqualTo(Map.of("EXPIRE EXPIRY", OLD_ROWS + 2, "DELETE WRITE", 1));
+  }
+
   @Test
   void aViewThatShowsFewOfThemGoesOn() {
     shop.view("v", DAILY + " HAVING min(id) < 10");
