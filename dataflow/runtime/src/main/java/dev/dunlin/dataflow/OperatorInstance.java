@@ -97,7 +97,7 @@ interface OperatorInstance {
     Operator operator = running.node.operator();
     List<Integer> arcColumns = operator.lineage().arcColumns();
     return switch (operator.step()) {
-      case Step.Table table -> new Table(table.scan().relation(), arcColumns, shard);
+      case Step.Table table -> new Table(table.scan().relation(), shard);
       case Step.Constants constants ->
           new Constants(constants.values(), arcColumns, shard.holds(0));
       case Step.Join _ -> new JoinInstance(running, shard);
@@ -113,15 +113,13 @@ interface OperatorInstance {
   /** A table, whose input is its changes. The shard has applied them already. */
   final class Table implements OperatorInstance {
     private final RelationId table;
-    private final List<Integer> key;
     private final ShardFlow.Shard shard;
     private @Nullable Batch changed;
     private int given;
     private Cutoff cutoff = Cutoff.NONE;
 
-    Table(RelationId table, List<Integer> key, ShardFlow.Shard shard) {
+    Table(RelationId table, ShardFlow.Shard shard) {
       this.table = table;
-      this.key = key;
       this.shard = shard;
     }
 
@@ -151,10 +149,6 @@ interface OperatorInstance {
     /** It may leave out the rows and columns that are not demanded. */
     void snapshot(long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows) {
       shard.scanTable(table, epoch, arc, demand, rows);
-      if (changed != null) {
-        rows.accept(arc.select(changed, key).negate());
-      }
-      shard.expiredRows(table, epoch).finish(old -> rows.accept(arc.select(old, key)));
     }
 
     /** The shard has moved the horizon of the table's stores. */

@@ -66,7 +66,7 @@ public interface ShardFlow {
     double ringShare();
 
     /**
-     * This shard's rows of a table whose keys hash onto an arc, as they were at the end of an epoch
+     * This shard's rows of a table whose keys hash onto an arc, as they were before an epoch
      * that is not finished yet. It need give only what is demanded, and a row may come with its
      * retraction.
      */

@@ -392,11 +392,11 @@ final class FakeCluster {
       List<Batch> changes =
           new ArrayList<>(
               history.stream()
-                  .limit(at)
+                  .limit(at - 1)
                   .map(all -> all.get(table))
                   .filter(Objects::nonNull)
                   .toList());
-      for (long past = 1; past <= at; past++) {
+      for (long past = 1; past < at; past++) {
         expiredRows(table, past).finish(old -> changes.add(old.negate()));
       }
       if (!changes.isEmpty()) {

@@ -109,7 +109,6 @@ final class LoopedShards {
     for (int index = 0; index < shards.size(); index++) {
       ShardFlow flow = shards.get(index).flow;
       Batch own = owners.take(changes, index);
-      shards.get(index).tables.computeIfAbsent(id, _ -> new ArrayList<>()).add(own);
       flow.open(epoch, planner.endEpoch(), watched, Map.of(id, own));
       if (isCut()) {
 
@@ -121,6 +120,9 @@ final class LoopedShards {
     }
     while (shards.stream().anyMatch(shard -> shard.finished < epoch)) {
       shards.forEach(shard -> shard.flow.advance());
+    }
+    for (int index = 0; index < shards.size(); index++) {
+      shards.get(index).tables.computeIfAbsent(id, _ -> new ArrayList<>()).add(owners.take(changes, index));
     }
     shards.forEach(Shard::tidy);
     if (epoch % SURVEY_EPOCHS == 0) {

@@ -613,7 +613,7 @@ public final class ShardWorker {
     @Override
     public void scanTable(
         RelationId table, long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows) {
-      tables.scan(table, epoch, rulesOf(epoch).catalog(), arc, demand, rows);
+      tables.scan(table, epoch - 1, rulesOf(epoch).catalog(), arc, demand, rows);
       buildPreparation.handedOut(table, epoch);
     }
 
