@@ -40,6 +40,9 @@ final class Epoch {
    */
   long sentBytes;
 
+  /** The CPU time of its handouts, and of the operators that those fill. */
+  long buildNanos;
+
   private final @Nullable Outbox[] outboxes;
   private final int[] upstreamLeft;
   private int stagesLeft;

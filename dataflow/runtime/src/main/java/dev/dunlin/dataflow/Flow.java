@@ -72,7 +72,7 @@ final class Flow implements ShardFlow {
   /** Earlier epochs were closed in an earlier term, so the shard may be replaying them. */
   private long firstLive;
 
-  private Survey.ScanStep lastStep = new Survey.ScanStep(0, 0);
+  private Survey.ScanStep lastStep = new Survey.ScanStep(0, 0, 0);
 
   /** What the last epoch with no step of a scan has sent. */
   private long ordinaryBytes;
@@ -561,7 +561,8 @@ final class Flow implements ShardFlow {
       lastStep =
           new Survey.ScanStep(
               epoch.number,
-              (double) Math.max(0, epoch.sentBytes - ordinaryBytes) / (double) bytesMax);
+              (double) Math.max(0, epoch.sentBytes - ordinaryBytes) / (double) bytesMax,
+              epoch.buildNanos);
     } else {
       ordinaryBytes = epoch.sentBytes;
     }

@@ -273,6 +273,7 @@ final class StagePass {
     for (Handout handout : epoch.handouts(stage.number())) {
       Running operator = operators.get(handout.operator());
       if (isDue.test(operator.node.operator())) {
+        long nanosBefore = operator.cpuNanos;
         var _ =
             meter.during(() ->
                 metered(
@@ -281,6 +282,7 @@ final class StagePass {
                       handOut(operator, handout);
                       return false;
                     }));
+        epoch.buildNanos += operator.cpuNanos - nanosBefore;
       }
     }
   }
@@ -352,6 +354,7 @@ final class StagePass {
         prefetch();
       }
       Running operator = queue.getFirst();
+      long nanosBefore = operator.cpuNanos;
       boolean more =
           metered(
               operator,
@@ -359,6 +362,9 @@ final class StagePass {
                   operator.multiplies
                       ? advanceFused(operator, (Multiplier) operator.operatorInstance)
                       : advance(operator));
+      if (epoch.hasStep() && worksForBuild(operator)) {
+        epoch.buildNanos += operator.cpuNanos - nanosBefore;
+      }
       if (!more) {
         queue.removeFirst().queued = false;
       }
@@ -367,6 +373,13 @@ final class StagePass {
     long done = workRows;
     workRows = 0;
     return done;
+  }
+
+  /** A table has handed out all its rows by now. Other operators may do so in slices. */
+  private boolean worksForBuild(Running operator) {
+    return epoch.fills(operator.number)
+        || (!operator.node.taps().isEmpty()
+            && !(operator.operatorInstance instanceof OperatorInstance.Table));
   }
 
   private void prefetch() {

@@ -34,8 +34,9 @@ public record Survey(
    * An epoch in which scans have moved.
    *
    * @param load what that has added to the epoch's rows, as a share of what one pass may hold
+   * @param cpuNanos what the scans and the operators that they fill have taken
    */
-  public record ScanStep(long epoch, double load) {}
+  public record ScanStep(long epoch, double load, long cpuNanos) {}
 
   /** A {@link Planner#moveThreshold} that would gain, and how many rows speak for it. */
   public record PrefilterStep(int operator, PrefilterOrder order, long leadRows) {}

@@ -21,10 +21,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the steps of all scans. Only one step is under way at a time, so at most every other
- * epoch has one, and fewer when epochs queue up. A step doubles while its epoch takes little longer
- * than the one before it, and halves when it takes much longer. It also stays so small that its
- * rows take a fraction of what a pass may hold.
+ * Chooses the steps of all scans. A step grows while its epoch takes little longer than one with
+ * no step, and halves when it takes much longer. It also stays so small that its rows take a
+ * fraction of what a pass may hold.
+ *
+ * <p>One step is under way at a time, so there are fewer when epochs queue up. But in a large
+ * cluster an epoch mostly waits for messages. A second step may then follow before the first has
+ * finished, for as long as both end in time.
  *
  * <p>Where all shards have read a table ahead, a step counts only the rows that its builds want. So
  * a selective build goes as fast as the slowest shard reads, in a few steps.
@@ -51,7 +54,17 @@ final class BackfillPacer {
   /** A step is to fill about this share of what a pass may hold, at most. */
   private static final double LOAD_MAX = 1.0 / 3;
 
-  private static final double GROWTH_MAX = 8;
+  /** How many times the rows of a step the next may take, if that one has cost next to nothing. */
+  private static final double GROWTH_MAX = 32;
+
+  /** The same for a build that has flooded, or whose rows multiply. */
+  private static final double WARY_GROWTH_MAX = 8;
+
+  /** To send, store and encode a step's rows takes about as long again as its operators do. */
+  private static final double CPU_FACTOR = 2;
+
+  /** Steps may overlap where one would take this long even with no rows. */
+  private static final double OVERLAP_MILLIS_MIN = 250;
 
   /** Each flood of a build makes its steps so many times smaller. */
   private static final double SHRINKING = 3;
@@ -71,6 +84,28 @@ final class BackfillPacer {
 
   /** So many steps with no new build end a succession. */
   private static final int CALM_STEPS = 8;
+
+  /** A step that has been logged, with the sizes that it was given. */
+  private static final class Step {
+    final double rows;
+    final double scale;
+    final long loggedAtMillis;
+    final boolean isOverlapping;
+
+    /** Known once it governs. */
+    long epoch = Long.MAX_VALUE;
+
+    // Known once it has finished.
+    double extraMillis;
+    double extraMillisMax;
+
+    Step(double rows, double scale, long loggedAtMillis, boolean isOverlapping) {
+      this.rows = rows;
+      this.scale = scale;
+      this.loggedAtMillis = loggedAtMillis;
+      this.isOverlapping = isOverlapping;
+    }
+  }
 
   private final BuildSettings settings;
   private final Loop clock;
@@ -95,6 +130,13 @@ final class BackfillPacer {
   /** The most rows of a shard that the next step may take, going by their bytes. */
   private double rowsMax = Double.POSITIVE_INFINITY;
 
+  /** Those that have yet to be weighed, oldest first. */
+  private final Deque<Step> steps = new ArrayDeque<>();
+
+  /** Whether the last finished step was in time, and the scans need no special care. */
+  private boolean mayOverlap;
+
+  private boolean isWary;
   private double lastRows;
   private double weighedRows;
   private double weighedLoad;
@@ -128,6 +170,7 @@ final class BackfillPacer {
     if (!unapplied.isEmpty() && (current > loggedAfter + GOVERNS_WITHIN_EPOCHS || hasMoved(plan))) {
       unapplied = List.of();
       stepEpoch = current;
+      steps.getLast().epoch = current;
     }
     if (closed == 0) {
       closed = finishedNow;
@@ -146,7 +189,8 @@ final class BackfillPacer {
   /** A step's rows stay in memory until a cut is safe, and must not crowd out live input. */
   boolean mayStep(boolean isTight) {
     return unapplied.isEmpty()
-        && finished >= stepEpoch
+        && steps.stream().filter(step -> step.epoch > finished).count()
+            <= (mayOverlap && !isTight ? 1 : 0)
         && (!isTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
   }
 
@@ -159,21 +203,33 @@ final class BackfillPacer {
     floods = count;
   }
 
-  /** Takes what the last step has cost some shards. */
-  void weigh(List<Survey.ScanStep> steps) {
-    steps.stream()
-        .filter(step -> step.epoch() > weighedEpoch)
+  /** Takes what the last finished step has cost some shards. */
+  void weigh(List<Survey.ScanStep> costs) {
+    costs.stream()
+        .filter(cost -> cost.epoch() > weighedEpoch)
         .max(Comparator.comparingDouble(Survey.ScanStep::load))
-        .ifPresent(step -> {
-          weighedEpoch = step.epoch();
-          // One step may have had few rows on this node by chance, and a few say little about many.
-          weighedRows = KEPT_PART * weighedRows + lastRows;
-          weighedLoad = KEPT_PART * weighedLoad + step.load();
-          double fitting =
-              weighedLoad > 0 ? weighedRows * LOAD_MAX / weighedLoad : Double.MAX_VALUE;
-          double grown = GROWTH_MAX * Math.max(1, lastRows);
-          rowsMax = Math.max(1, Math.min(fitting / Math.pow(SHRINKING, floods), grown));
+        .ifPresent(cost -> {
+          weighedEpoch = cost.epoch();
+          steps.stream()
+              .filter(step -> step.epoch >= cost.epoch())
+              .findFirst()
+              .ifPresent(step -> weigh(step, cost.load(), (double) cost.cpuNanos() / 1e6));
         });
+    steps.removeIf(step -> step.epoch <= finished);
+  }
+
+  private void weigh(Step step, double load, double cpuMillis) {
+    // One step may have had few rows on this node by chance, and a few say little about many.
+    weighedRows = KEPT_PART * weighedRows + step.rows;
+    weighedLoad = KEPT_PART * weighedLoad + load;
+    double fitting = weighedLoad > 0 ? weighedRows * LOAD_MAX / weighedLoad : Double.MAX_VALUE;
+    double grown = (isWary ? WARY_GROWTH_MAX : GROWTH_MAX) * Math.max(1, step.rows);
+    rowsMax = Math.max(1, Math.min(fitting / Math.pow(SHRINKING, floods), grown));
+    // An epoch's length is too noisy to show that a step has cost next to nothing. CPU time can.
+    double growth = step.extraMillisMax / Math.max(step.extraMillis, CPU_FACTOR * cpuMillis);
+    if (!isWary && growth > WARY_GROWTH_MAX) {
+      scale = Math.max(scale, Math.min(growth, GROWTH_MAX) * step.rows / (double) settings.sliceRows());
+    }
   }
 
   /**
@@ -184,6 +240,10 @@ final class BackfillPacer {
    */
   List<BuildOrder.Move> step(
       List<Scan> all, Map<RelationId, Long> tableRows, Map<Long, ReadAheadReport> readAhead) {
+    if (finished < stepEpoch && (!readAhead.keySet().equals(readAheadTags) || !endsOf(all).equals(ends))) {
+      // The unfinished step says nothing of these scans, and must not be taken for their first.
+      return List.of();
+    }
     if (!readAhead.keySet().containsAll(readAheadTags)) {
       // The scale has counted wanted rows, and is about to count all.
       scale = Math.min(scale, UNREAD_SCALE);
@@ -202,6 +262,7 @@ final class BackfillPacer {
         scans.isEmpty() || calmSteps >= CALM_STEPS
             ? 0
             : Math.min(restarts + (joined.isEmpty() ? 0 : 1), RESTARTS_MAX + 1);
+    isWary = amplified || floods > 0 || settings.slices() > 1;
     boolean isCrowded = restarts > RESTARTS_MAX && floods == 0;
     for (Scan scan : joined) {
       if (scan.amplified()) {
@@ -220,18 +281,25 @@ final class BackfillPacer {
     }
     scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
     scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
-    ends = scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end, Math::max));
+    ends = endsOf(scans);
     lastRows = 0;
     unapplied = moves(scans, tableRows, floods == 0 ? readAhead : Map.of());
 
     if (scans.isEmpty()) {
+      mayOverlap = false;
+      ordinaryMillis = 0;
       scale = 1;
       rowsMax = Double.POSITIVE_INFINITY;
     } else {
       loggedAfter = closed;
       loggedAtMillis = clock.nowMillis();
+      steps.add(new Step(lastRows, scale, loggedAtMillis, finished < stepEpoch));
     }
     return unapplied;
+  }
+
+  private static Map<Integer, Long> endsOf(List<Scan> scans) {
+    return scans.stream().collect(Collectors.toMap(Scan::operator, Scan::end, Math::max));
   }
 
   private static long rowsOf(Scan scan, Map<RelationId, Long> tableRows) {
@@ -308,16 +376,19 @@ final class BackfillPacer {
   }
 
   private void judge(long epoch, long millis, long millisOpen) {
-    if (epoch == stepEpoch - 1) {
-      ordinaryMillis = ordinaryMillis == 0 ? millis : (ordinaryMillis + millis) / 2;
-    } else if (epoch == stepEpoch) {
-      double extraMax = StepAllowance.millis((double) millisOpen, ordinaryMillis);
-
-      double extra = millis - ordinaryMillis;
-
-      scale = adjusted(scale, extra / extraMax);
-      amplifiedScale =
-          Math.clamp(adjusted(amplifiedScale, extra / extraMax), AMPLIFIED_SCALE_MIN, SCALE_MAX);
+    for (Step step : steps) {
+      // An epoch between two overlapping steps may have waited for the first.
+      if (epoch == step.epoch - 1 && !step.isOverlapping) {
+        ordinaryMillis = ordinaryMillis == 0 ? millis : (ordinaryMillis + millis) / 2;
+      } else if (epoch == step.epoch) {
+        step.extraMillisMax = StepAllowance.millis((double) millisOpen, ordinaryMillis);
+        step.extraMillis = millis - ordinaryMillis;
+        double cost = step.extraMillis / step.extraMillisMax;
+        scale = adjusted(step.scale, cost);
+        amplifiedScale = Math.clamp(adjusted(amplifiedScale, cost), AMPLIFIED_SCALE_MIN, SCALE_MAX);
+        double waitedMillis = (double) (clock.nowMillis() - step.loggedAtMillis) - step.extraMillis;
+        mayOverlap = cost <= 2 && !isWary && waitedMillis >= OVERLAP_MILLIS_MIN;
+      }
     }
   }
 

@@ -62,7 +62,7 @@ class BackfillPacerTest implements Loop {
     epoch += 2;
     pacer.observe(NO_SCANS, epoch, epoch - 1);
     pacer.observe(NO_SCANS, epoch + 1, epoch);
-    pacer.weigh(List.of(new Survey.ScanStep(epoch, 0)));
+    pacer.weigh(List.of(new Survey.ScanStep(epoch, 0, 0)));
     return (cursor - scan.cursor()) * ROWS / Scan.TURN;
   }
 
