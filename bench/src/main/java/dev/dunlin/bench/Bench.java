@@ -43,6 +43,11 @@ public record Bench(
   private static final int RAMP_STEPS = 4;
   private static final Duration ENDLESS = Duration.ofDays(1);
 
+  /** The same run, whose analyst may kill and start these nodes. */
+  public Bench withNodes(Churn.Nodes nodes) {
+    return new Bench(workload, trial, findsRate, probes, trace, tasks.map(plan -> plan.withNodes(nodes)));
+  }
+
   /** What the generators of one run must agree on. */
   public String terms() {
     return "%d queries with the hash %x, %s, %s, seed %d, %s, search %s"

@@ -172,7 +172,7 @@ public final class Testbed implements AutoCloseable {
   Analyst hireAnalyst(Analyst.Plan plan, Duration steady, FaultSource faults) {
     Duration retention = TrueSize.RETENTION.plusSeconds(driver.historyAge().toSeconds());
     Kept.begin(addresses.getFirst(), retention);
-    analyst = Optional.of(new Analyst(plan, steady, addresses.getLast(), retention, faults, log));
+    analyst = Optional.of(new Analyst(plan, steady, addresses.getLast(), checked.getFirst().name(), retention, faults, log));
     return analyst.get();
   }
 
@@ -260,7 +260,8 @@ public final class Testbed implements AutoCloseable {
                 views,
                 changes,
                 readHistory(live),
-                kept)
+                kept,
+                analyst.map(Analyst::asked).orElse(List.of()))
             .run(
                 inputs,
                 crew,

@@ -1,5 +1,6 @@
 package dev.dunlin.bench;
 
+import dev.dunlin.bench.analyst.Task;
 import static dev.dunlin.bench.Report.line;
 
 import dev.dunlin.bench.analyst.Analyst;
@@ -17,9 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param diskBytesPeak the most that all nodes' folders held together, or 0 if it is not known
  */
 record TrueSizeReport(TrueSize size, List<Analyst.Outcome> tasks, long diskBytesPeak) {
-  /** Whether each task was done, and neither those nor the steady load held up any write. */
+  /** Whether each task was done, and neither those nor the steady load held up any write. A cold start must. */
   boolean passed(List<FaultFigures> events, Duration limit) {
-    List<String> own = tasks.stream().map(outcome -> outcome.task().label()).toList();
+    List<String> own = tasks.stream().map(Analyst.Outcome::task).filter(task -> task != Task.COLD).map(Task::label).toList();
     return tasks.stream().allMatch(outcome -> outcome.failure().isEmpty())
         && events.stream()
             .filter(event -> event.event().equals(Analyst.STEADY) || own.contains(event.event()))

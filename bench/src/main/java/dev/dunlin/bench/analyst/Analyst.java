@@ -1,5 +1,7 @@
 package dev.dunlin.bench.analyst;
 
+import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.check.AskedQuery;
 import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.StandingQuery;
@@ -28,8 +30,13 @@ public final class Analyst implements FaultSource {
    * What the analyst is to do.
    *
    * @param patience after this long, a task has failed
+   * @param nodes absent if they are not this command's to kill
    */
-  public record Plan(List<Task> tasks, Duration patience) {}
+  public record Plan(List<Task> tasks, Duration patience, Optional<Churn.Nodes> nodes) {
+    public Plan withNodes(Churn.Nodes local) {
+      return new Plan(tasks, patience, Optional.of(local));
+    }
+  }
 
   /** How long a task took, or took to fail. */
   public record Outcome(Task task, Duration time, Optional<String> failure) {}
@@ -44,11 +51,12 @@ public final class Analyst implements FaultSource {
   private volatile boolean isDone;
   private Optional<Thread> thread = Optional.empty();
 
-  /** The payments have that retention, and {@code steady} is the time before the first task. */
+  /** The payments have that retention, and {@code steady} is the time before the first task. A cold start ends with a read of {@code view}. */
   public Analyst(
       Plan plan,
       Duration steady,
       String address,
+      String view,
       Duration retention,
       FaultSource faults,
       Consumer<String> log) {
@@ -56,7 +64,7 @@ public final class Analyst implements FaultSource {
     this.steady = steady;
     this.faults = faults;
     this.log = log;
-    desk = new Desk(address, retention, plan.patience());
+    desk = new Desk(address, retention, plan.patience(), new ColdStart(address, view, plan, log));
   }
 
   @Override
@@ -87,6 +95,11 @@ public final class Analyst implements FaultSource {
   /** Those that it has made, with their last queries. */
   public List<StandingQuery> views() {
     return desk.views();
+  }
+
+  /** Its one-off queries, with their answers. */
+  public List<AskedQuery> asked() {
+    return desk.asked();
   }
 
   /** The one that the payments have by now. */
@@ -125,7 +138,7 @@ public final class Analyst implements FaultSource {
       mark(task.label());
       desk.prepare(task);
       return new Outcome(task, desk.perform(task), Optional.empty());
-    } catch (SQLException | BenchException failure) {
+    } catch (SQLException | IOException | BenchException failure) {
       return new Outcome(
           task,
           Duration.ofNanos(System.nanoTime() - startNanos),

@@ -1,5 +1,8 @@
 package dev.dunlin.bench.analyst;
 
+import dev.dunlin.bench.check.AskedQuery;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.io.IOException;
 import dev.dunlin.bench.check.Kept;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
@@ -33,9 +36,12 @@ final class Desk {
   private final String address;
   private final Duration patience;
   private final Map<String, StandingQuery> views = new ConcurrentSkipListMap<>();
+  private final List<AskedQuery> asked = new CopyOnWriteArrayList<>();
+  private final ColdStart coldStart;
   private volatile Duration retention;
 
-  Desk(String address, Duration retention, Duration patience) {
+  Desk(String address, Duration retention, Duration patience, ColdStart coldStart) {
+    this.coldStart = coldStart;
     this.address = address;
     this.retention = retention;
     this.patience = patience;
@@ -43,6 +49,10 @@ final class Desk {
 
   List<StandingQuery> views() {
     return List.copyOf(views.values());
+  }
+
+  List<AskedQuery> asked() {
+    return List.copyOf(asked);
   }
 
   Duration retention() {
@@ -57,20 +67,15 @@ final class Desk {
   }
 
   /** Gives the time that counts, which for most tasks is all that they took. */
-  Duration perform(Task task) throws SQLException, InterruptedException {
+  Duration perform(Task task) throws SQLException, IOException, InterruptedException {
     return switch (task) {
-      case LIMIT -> select("SELECT * FROM payments LIMIT 2");
-      case RECENT ->
-          select(BY_CHANNEL.formatted("WHERE event_time > now() - INTERVAL '5 minutes'"));
-      case WHOLE -> select(BY_CHANNEL.formatted(""));
-      case SLOW -> select("SELECT max(md5(md5(payment_id::text))) FROM payments");
+      case LIMIT -> select(task, "SELECT * FROM payments LIMIT 2");
+      case RECENT -> select(task, since(Duration.ofMinutes(5)));
+      case WHOLE -> select(task, BY_CHANNEL.formatted(""));
+      case SLOW -> select(task, "SELECT max(md5(md5(payment_id::text))) FROM payments");
       case FILTER -> define("analyst_filter", filter(5000.01));
       case AGGREGATE -> define("analyst_aggregate", BY_HOUR.formatted("country", "amount > 0.02"));
-      case SINCE ->
-          define(
-              "analyst_since",
-              BY_CHANNEL.formatted(
-                  "WHERE event_time > '%s'".formatted(ago(Duration.ofMinutes(10)))));
+      case SINCE -> define("analyst_since", since(Duration.ofMinutes(10)));
       case NOW ->
           define(
               "analyst_now",
@@ -93,6 +98,7 @@ final class Desk {
               .max(Duration::compareTo)
               .orElseThrow();
       case SHORTEN -> shorten();
+      case COLD -> coldStart.perform();
     };
   }
 
@@ -106,15 +112,15 @@ final class Desk {
         : BY_HOUR.formatted("merchant_id", "amount > %d.07".formatted(20 * number));
   }
 
-  private Duration select(String query) throws SQLException {
-    try (Connection connection = connect();
-        Statement statement = connection.createStatement()) {
+  private static String since(Duration span) {
+    return BY_CHANNEL.formatted("WHERE event_time > '%s'".formatted(ago(span)));
+  }
+
+  private Duration select(Task task, String query) throws SQLException {
+    try (Connection connection = connect()) {
       long startNanos = System.nanoTime();
-      try (ResultSet rows = statement.executeQuery(query)) {
-        if (!rows.next()) {
-          throw new SQLException("it gave no rows");
-        }
-      }
+      AskedQuery answered = AskedQuery.ask(connection, task.label(), query);
+      asked.add(task == Task.LIMIT ? answered.ofAnyPayments() : answered);
       return Duration.ofNanos(System.nanoTime() - startNanos);
     }
   }

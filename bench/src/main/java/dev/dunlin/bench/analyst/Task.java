@@ -28,7 +28,9 @@ public enum Task {
   /** Twenty new views at once. */
   TWENTY,
   /** The retention gets an hour shorter. It is done once that hour has left. */
-  SHORTEN;
+  SHORTEN,
+  /** All nodes are killed and started. It is done once a view has been read. */
+  COLD;
 
   public static Task named(String name) {
     return Arrays.stream(values())

@@ -56,6 +56,7 @@ public final class AnswerCheck {
   private final List<ChangeRecord> subscribers;
   private final QueryHistory history;
   private final Optional<Kept> kept;
+  private final List<AskedQuery> asked;
 
   /** {@code subscribers} follow some of {@code views}. */
   public AnswerCheck(
@@ -63,7 +64,9 @@ public final class AnswerCheck {
       List<RelationInfo> views,
       List<ChangeRecord> subscribers,
       QueryHistory history,
-      Optional<Kept> kept) {
+      Optional<Kept> kept,
+      List<AskedQuery> asked) {
+    this.asked = asked;
     this.kept = kept;
     this.history = history;
     this.cluster = cluster;
@@ -97,7 +100,7 @@ public final class AnswerCheck {
         subscribers.stream()
             .filter(changes -> !timed.containsKey(changes.sample().view().name()))
             .toList();
-    try (Reference reference = new Reference(folder, kept)) {
+    try (Reference reference = new Reference(folder, kept, asked)) {
       if (views.stream().anyMatch(view -> timed.containsKey(view.name()))) {
         try (Connection dunlin = cluster.connect(positions.getLast())) {
           TimeCheck.problem(dunlin, TIME_PATIENCE).ifPresent(problems::add);
@@ -116,6 +119,9 @@ public final class AnswerCheck {
         problems.add(
             reordered
                 + " inputs got an earlier position than one sent before them for the same key");
+      }
+      for (AskedQuery query : asked) {
+        query.problem(reference).ifPresent(problems::add);
       }
       for (Switch one : switches) {
         for (long position : List.of(one.position() - 1, one.position())) {
@@ -156,6 +162,7 @@ public final class AnswerCheck {
             countViews(findings, Finding::isInexact),
             positions,
             switches.size(),
+            asked.size(),
             findings.stream().mapToLong(Finding::rows).sum(),
             problems)
         .pooled(crew);

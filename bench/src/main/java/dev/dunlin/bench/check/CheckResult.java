@@ -14,6 +14,7 @@ import java.util.Locale;
  * @param sampledViews those of them that were too large, and had a sample of their keys compared
  * @param inexactViews those of them with a column that DuckDB computes in floating point
  * @param switches the replaces at which a subscriber was checked too, just before and just after
+ * @param queries the one-off queries whose answers were compared
  * @param problems what was wrong, or why nothing could be checked
  */
 public record CheckResult(
@@ -24,12 +25,13 @@ public record CheckResult(
     int inexactViews,
     List<Long> positions,
     int switches,
+    int queries,
     long rowsCompared,
     List<String> problems) {
   private static final int PROBLEMS_SHOWN = 5;
 
   public static CheckResult impossible(String why) {
-    return new CheckResult(0, 0, 0, 0, 0, List.of(), 0, 0, List.of(why));
+    return new CheckResult(0, 0, 0, 0, 0, List.of(), 0, 0, 0, List.of(why));
   }
 
   /** Of all generators together. Each has checked other views. */
@@ -42,6 +44,7 @@ public record CheckResult(
         (int) crew.sum(inexactViews),
         positions,
         (int) crew.sum(switches),
+        (int) crew.sum(queries),
         crew.sum(rowsCompared),
         crew.union(problems));
   }
@@ -68,6 +71,9 @@ public record CheckResult(
     }
     if (switches > 0) {
       lines.add("subscribers checked on both sides of a replace: " + switches);
+    }
+    if (queries > 0) {
+      lines.add("one-off queries checked at their own positions: " + queries);
     }
     if (sampledViews > 0) {
       lines.add(

@@ -76,6 +76,11 @@ public record Kept(LocalDateTime start, Duration shortWindowMax, long position, 
     }
   }
 
+  /** The same with another start. */
+  Kept from(LocalDateTime other) {
+    return new Kept(other, shortWindowMax, position, moveMax);
+  }
+
   /** What a payment must meet to count in the views, in SQL. */
   String condition() {
     return "event_time >= '%s'".formatted(start);

@@ -2,6 +2,9 @@ package dev.dunlin.bench.check;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
+import java.time.LocalDateTime;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
@@ -29,8 +32,17 @@ final class Reference implements AutoCloseable {
   private final DuckDBConnection database;
   private final Optional<Kept> kept;
 
-  Reference(Path folder, Optional<Kept> kept) throws SQLException {
+  /** What counts at the earliest position that is asked for. */
+  private final Optional<Kept> loaded;
+
+  Reference(Path folder, Optional<Kept> kept, List<AskedQuery> asked) throws SQLException {
     this.kept = kept;
+    loaded =
+        kept.map(last ->
+            last.from(
+                asked.stream()
+                    .map(AskedQuery::horizon)
+                    .reduce(last.start(), BinaryOperator.minBy(Comparator.naturalOrder()))));
     database = DuckDb.open(folder);
   }
 
@@ -79,6 +91,15 @@ final class Reference implements AutoCloseable {
   }
 
   void moveTo(long position) throws SQLException {
+    moveTo(position, kept);
+  }
+
+  /** To a position at which the payments had an earlier horizon than their last. */
+  void moveTo(long position, LocalDateTime horizon) throws SQLException {
+    moveTo(position, kept.map(last -> last.from(horizon)));
+  }
+
+  private void moveTo(long position, Optional<Kept> then) throws SQLException {
     for (Table table : Table.values()) {
       Jdbc.execute(
           database,
@@ -89,7 +110,7 @@ final class Reference implements AutoCloseable {
               .formatted(
                   table.sqlName(),
                   position,
-                  kept(table).map(left -> "AND " + left.condition()).orElse("")));
+                  of(table, then).map(left -> "AND " + left.condition()).orElse("")));
     }
   }
 
@@ -103,8 +124,8 @@ final class Reference implements AutoCloseable {
     database.close();
   }
 
-  private Optional<Kept> kept(Table table) {
-    return kept.filter(_ -> table == Table.PAYMENTS);
+  private static Optional<Kept> of(Table table, Optional<Kept> payments) {
+    return payments.filter(_ -> table == Table.PAYMENTS);
   }
 
   /** An input counts until the position of the next one that the client was given for its key. */
@@ -150,7 +171,7 @@ final class Reference implements AutoCloseable {
   private void append(InputRecord.Write write, DuckDBAppender out) throws SQLException {
     Batch rows = write.rows();
     List<Type> types = write.table().types();
-    Optional<Long> floorMicros = kept(write.table()).map(Kept::floorMicros);
+    Optional<Long> floorMicros = of(write.table(), loaded).map(Kept::floorMicros);
     for (int row = 0; row < rows.size(); row++) {
       if (floorMicros.isPresent()
           && rows.columns().getLast().cell(row) instanceof Long micros

@@ -61,7 +61,8 @@ public final class Census {
     return found;
   }
 
-  private static Optional<NodeInfo> ask(String address) {
+  /** What one node says of itself, if it answers. */
+  public static Optional<NodeInfo> ask(String address) {
     try {
       return Optional.of(DunlinClient.status(address, TIMEOUT));
     } catch (SqlException _) {

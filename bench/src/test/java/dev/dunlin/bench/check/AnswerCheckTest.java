@@ -2,6 +2,7 @@ package dev.dunlin.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.LocalDate;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -61,6 +62,7 @@ class AnswerCheckTest {
     SUBSCRIBER_WRONG_EARLIER,
     SUBSCRIBER_MISSES_DELETE,
     SUBSCRIBER_INSERTS_TWICE,
+    QUERY_OF_ANOTHER_POSITION,
     WRITES_REORDERED
   }
 
@@ -85,6 +87,7 @@ class AnswerCheckTest {
             Fault.SUBSCRIBER_WRONG_EARLIER, "as subscribed at position 1",
             Fault.SUBSCRIBER_MISSES_DELETE, "as subscribed at position 3",
             Fault.SUBSCRIBER_INSERTS_TWICE, "version 2 gave INSERT",
+            Fault.QUERY_OF_ANOTHER_POSITION, "the query count, at position 3",
             Fault.WRITES_REORDERED, "earlier position");
     for (Map.Entry<Fault, String> fault : expected.entrySet()) {
       CheckResult result = check(fault.getKey());
@@ -96,7 +99,7 @@ class AnswerCheckTest {
   @Test
   void duckDbRoundsEveryRatioAsPostgresDoes() throws Exception {
     try (InputRecord inputs = new InputRecord(folder);
-        Reference reference = new Reference(folder, Optional.empty())) {
+        Reference reference = new Reference(folder, Optional.empty(), List.of())) {
       reference.load(inputs, Crew.ALONE, List.of());
       try (Connection duck = reference.connect()) {
         assertThat(
@@ -163,12 +166,21 @@ class AnswerCheckTest {
             case SELECT_REPEATED_ROW -> right + ", " + right;
             default -> right;
           };
+      // The second position has other rows than the last.
+      AskedQuery asked =
+          new AskedQuery(
+              "count",
+              "SELECT count(*) FROM payments",
+              fault == Fault.QUERY_OF_ANOTHER_POSITION ? 3 : 2,
+              LocalDate.EPOCH.atStartOfDay(),
+              List.of(List.of(4L)));
       return new AnswerCheck(
               _ -> holding(selected),
               List.of(VIEW),
               List.of(changes),
               QueryHistory.NONE,
-              Optional.empty())
+              Optional.empty(),
+              List.of(asked))
           .run(inputs, Crew.ALONE, List.of(QUERY), List.of(1L, 2L, 3L), scratch, () -> {});
     }
   }

@@ -280,7 +280,7 @@ final class BenchCommand implements Callable<Integer> {
                   settings.port(),
                   settings.coresPerNode(),
                   settings.memoryPerNode()));
-      return bench.run(
+      return bench.withNodes(new LocalNodes(local)).run(
           local.addresses(),
           rig,
           churn.map(pace -> pace.withNodes(new LocalNodes(local))),

@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.dunlin.bench.analyst.Analyst;
@@ -43,7 +44,7 @@ final class TrueSizeOptions {
       paramLabel = "TASK",
       split = ",",
       description =
-          "In true-size, some of limit, recent, whole, slow, filter, aggregate, since, now, where, join, beside, twenty and shorten. Default: all.")
+          "In true-size, some of limit, recent, whole, slow, filter, aggregate, since, now, where, join, beside, twenty, shorten and cold. Default: all but cold.")
   @Nullable List<String> tasks;
 
   @Option(
@@ -79,9 +80,10 @@ final class TrueSizeOptions {
     }
     return new Analyst.Plan(
         tasks == null
-            ? List.of(Task.values())
+            ? Stream.of(Task.values()).filter(task -> task != Task.COLD).toList()
             : tasks.stream().map(Task::named).distinct().toList(),
-        longest);
+        longest,
+        Optional.empty());
   }
 
   /** Gives a local cluster the customer's shape, wherever no option says otherwise. */

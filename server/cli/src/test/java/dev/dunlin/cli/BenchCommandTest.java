@@ -134,13 +134,13 @@ class BenchCommandTest {
   void theTrueSizeIsRightThroughTheAnalystsTasks() throws IOException {
     Outcome bench =
         run(
-            "bench --scenario true-size --shards 1 --share 0.0005 --rate 200 --count 30 --warm-up 1s --for 1s --tasks recent,where,now,shorten --late-retention --epoch-millis 20 --p99 60s --json --port 0 --dir "
+            "bench --scenario true-size --shards 1 --share 0.0005 --rate 200 --count 30 --warm-up 1s --for 1s --tasks recent,where,now,shorten,limit,whole,cold --late-retention --epoch-millis 20 --p99 60s --json --port 0 --dir "
                 + directory);
 
     assertThat(bench.exit()).as(bench.toString()).isZero();
     JsonNode report = JsonMapper.shared().readTree(bench.out());
     assertThat(report.get("answers_right").asBoolean()).isTrue();
-    assertThat(report.at("/true_size/tasks").size()).isEqualTo(4);
+    assertThat(report.at("/true_size/tasks").size()).isEqualTo(7);
     assertThat(report.at("/faults/4/event").asString()).isEqualTo("shorten");
     assertNothingIsLeft();
   }
