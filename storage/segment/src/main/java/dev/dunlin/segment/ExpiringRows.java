@@ -175,7 +175,7 @@ final class ExpiringRows {
           stretch.halfway = span.halfway();
           stretch.bytesMax = OVERRUN_FACTOR * span.bytes() + tree.settings().blockBytes();
           stretch.isPlanned = true;
-          if (span.bytes() > Math.max(bytes, tree.settings().memtableBytes())) {
+          if (span.bytes() > Math.max(OVERRUN_FACTOR * bytes, tree.settings().memtableBytes())) {
             // So many rows leave at once that to read them from the runs wastes little.
             letGo(stretch);
             return;
