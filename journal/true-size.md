@@ -55,6 +55,22 @@ Expiry's passes do not use it. They keep whole rows in their encoded form, so th
 
 A scan for each build would read the table twenty times for twenty new views. So builds share one, and only those that want under 1/32 of its rows go ahead.
 
+### Where a step waits for messages
+
+Among 800 nodes a step takes half a second however small it is: one epoch logs it, and the next applies it. `DistantBuildsTest` gives the simulator's links such delays, and gives each row a price. These are simulated seconds for a view that keeps 80,000 rows on each shard.
+
+| | quick links | 540 ms a step: before | now |
+|---|---|---|---|
+| rows cost nothing | 0.1 | 4.5 | 3.6 |
+| rows cost 16 s in all | 16.2 | 31.9 | 23.4 |
+
+The first row gains from faster growth. An epoch's length is too noisy to show that a step cost under an eighth of its allowance, so shards now report the step's CPU time, and the next step may have 32 times the rows.
+The second gains from a second step that is on its way while the first is applied. We first allowed that where epochs took long to *finish*, and gained nothing: the wait was in closing them.
+
+A build therefore still takes about six such waits: its definition, four steps and its trial. A step in every epoch would need the coordinator to log a move before it has seen the last one govern. That was not built.
+
+A step used to read the table at its own version, and add back what had changed or expired in that epoch. A profile showed a sixth of a build's work in those expired rows, which nothing had read ahead, since no view needed them. It now reads the version before.
+
 ## Views bounded by `now()`
 
 Such a view used to copy every row of its table into its index by time, and keep it there. Only the last option was built.
