@@ -4,6 +4,7 @@
 
 **Cause.** The rows that expire next were cached for each run, decoded, at 277 B a row. They had to fit beside the key filters, and if they did not, every step read the run again. A run from before the retention had no bounds, and was never cached.
 
-**Fix.** They are kept encoded, for each store, in a part of the cache that is theirs. Helper threads read them ahead, and a shard proposes no step until it has them. [The design](../true-size.md#expiry) has the options.
+**Fix.** They are kept encoded, for each store, in a part of the cache that is theirs. Helper threads read them ahead, and a shard proposes no step until it has them. They also read ahead for a step that is a few times larger than a pass.
+[The design](../true-size.md#expiry) has the options.
 
 **Test.** `StoreHorizonTest.noStepOfTheHorizonReadsALongRunWhateverItsBoundsAndMerges` and `LargeHistoryTest.noStepOfALateRetentionReadsTheHistoryOnAWorker`.

@@ -33,7 +33,10 @@ final class KeyFilter {
   /** With this few runs, it saves nothing. */
   private static final int FREE_RUNS = 2;
 
-  /** A part has room for as many keys again, or for this part of them if memory is short. */
+  /**
+   * A part has room for as many keys again, or for this part of them if the filter is large or
+   * memory is short.
+   */
   private static final int TIGHT_ROOM_PART = 4;
 
   /** How many times its even share of the rows a part may have. A crowded key can give it more. */
@@ -189,7 +192,7 @@ final class KeyFilter {
       finer[part] = parts[part / factor];
     }
     parts = finer;
-    isTight = !cache.hasRoomForFilters(BloomFilter.bytesFor(2 * rowCount));
+    isTight = !cache.canSpare(BloomFilter.bytesFor(2 * rowCount));
     shift = Integer.SIZE - Integer.numberOfTrailingZeros(finer.length);
     builtCount = 0;
     room = 0;

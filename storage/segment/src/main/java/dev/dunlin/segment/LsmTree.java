@@ -358,9 +358,10 @@ public final class LsmTree {
     return pagesLeft == 0;
   }
 
-  /** How much memory the segments' indexes and filters may take. Any thread may call. */
+  /** How much memory the segments' indexes and filters may take. */
   public void limitCache(long bytes) {
     cache.limitTo(bytes);
+    cache.trim();
   }
 
   /** Gives each store's bytes in each of the files that has any. */
@@ -385,6 +386,11 @@ public final class LsmTree {
 
   public LookupCosts lookupCosts() {
     return lookupCosts;
+  }
+
+  /** The least limit that leaves room for its key filters, and for some pages beside those. */
+  public long cacheBytesNeeded() {
+    return cache.bytesNeeded();
   }
 
   public long cacheBytes() {

@@ -52,7 +52,7 @@ final class PageCache {
 
   private final Queue ofShortRuns = new Queue();
   private final Queue ofLongRuns = new Queue();
-  private volatile long bytesMax;
+  private long bytesMax;
   private long filterBytes;
   private long missCount;
   private long closedBytes;
@@ -70,7 +70,6 @@ final class PageCache {
     return SCAN_BYTES_FOR_EACH_RUN * (runCount + 1);
   }
 
-  /** Any thread may call. */
   void limitTo(long limit) {
     bytesMax = limit;
   }
@@ -82,6 +81,16 @@ final class PageCache {
   /** Key filters may take most of it, since each spares many pages from being asked. */
   boolean hasRoomForFilters(long moreBytes) {
     return filterBytes + moreBytes <= bytesMax - bytesMax / PAGES_PART_MIN;
+  }
+
+  /** Whether a new filter of this size would take little from pages and from other filters. */
+  boolean canSpare(long bytes) {
+    return hasRoomForFilters(bytes) && bytes <= bytesMax / PAGES_PART_MIN;
+  }
+
+  /** The least limit under which its filters have room. */
+  long bytesNeeded() {
+    return filterBytes * PAGES_PART_MIN / (PAGES_PART_MIN - 1);
   }
 
   /** What {@link ExpiringRows} may take. They count as filters, but need not wait for room. */

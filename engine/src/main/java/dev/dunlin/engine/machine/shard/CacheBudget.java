@@ -79,16 +79,23 @@ public final class CacheBudget {
       return RUNNING_PARTS * partBytes();
     }
 
-    /** Weighs the caches, evicts what is too much, and says how much the shard then holds. */
+    /**
+     * Weighs the caches, evicts what is too much, and says how much the shard then holds. The
+     * indexes of a long history fill all the room that they get, so they give way to operators. But
+     * every write asks their filters, so they keep half of the share, or up to three quarters for
+     * their key filters.
+     */
     long settle(long otherBytes) {
       hold(otherBytes + flow.bytes() + state.cacheBytes());
-      long excessBytes = excessOver(shareBytes());
-      Eviction eviction = resize(excessBytes, shareBytes());
+      long floorBytes =
+          Math.max(shareBytes() / 2, Math.min(state.cacheBytesNeeded(), shareBytes() / 4 * 3));
+      long yieldingBytes = Math.max(0, state.cacheBytes() - floorBytes);
+      long excessBytes = excessOver(shareBytes()) - yieldingBytes;
+      Eviction eviction = resize(excessBytes, shareBytes(), yieldingBytes);
       pinned = eviction.pinned();
       keep(excessBytes > 0 && eviction.freedBytes() < excessBytes ? otherBytes + flow.bytes() : 0);
-
-      // Every write asks the filters, so operators cannot push them below half of the share.
-      state.limitCache(Math.max(shareBytes() / 2, shareBytes() - otherBytes - flow.bytes()));
+      state.limitCache(Math.max(floorBytes, shareBytes() - otherBytes - flow.bytes()));
+      hold(otherBytes + flow.bytes() + state.cacheBytes());
       return heldBytes;
     }
 
@@ -98,7 +105,7 @@ public final class CacheBudget {
      */
     boolean settleStandby() {
       hold(flow.bytes() + state.cacheBytes());
-      var _ = resize(0, shareBytes());
+      var _ = resize(0, shareBytes(), 0);
       state.limitCache(
           Math.min(shareBytes() / 2, Math.max(partBytes() / 2, state.cacheBytes() + roomBytes())));
       // Beyond its share, it leaves room for the running shards to grow into until the next cut.
@@ -113,14 +120,14 @@ public final class CacheBudget {
      * Past windows go before the budget is used up, whatever the shard's share. Otherwise they
      * would push out what another shard needs in every epoch.
      */
-    private Eviction resize(long excessBytes, long shareBytes) {
+    private Eviction resize(long excessBytes, long shareBytes, long yieldingBytes) {
       long stepBytes = shareBytes / SPARE_PART;
       long spareBytes = roomBytes() - bytesMax.getAsLong() / SPARE_PART;
       heldAfterEviction = Math.min(heldAfterEviction, heldBytes);
       long growthBytesMin = hadFewPastWindows ? stepBytes : stepBytes / 4;
       if (excessBytes <= 0 && (spareBytes >= 0 || heldBytes - heldAfterEviction < growthBytesMin)) {
-        if (spareBytes > 0) {
-          flow.regrow(spareBytes / partCount * RUNNING_PARTS);
+        if (spareBytes + yieldingBytes > 0) {
+          flow.regrow((spareBytes + yieldingBytes) / partCount * RUNNING_PARTS);
         }
         return Eviction.NONE;
       }
