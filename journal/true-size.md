@@ -123,3 +123,17 @@ With the stalls fixed and the filtered scan in, which of the goals hold with 121
 **Why one machine cannot tell.** There the page cache holds every file. A node of the customer's has 4 GiB for 20 GB of files.
 
 **Smallest cluster.** Seven nodes give two shards, so that rows cross between shards, and one node with no data. They have three cores while the history loads, and then one core and 4 GiB. The generator has a machine of 8 cores.
+
+## What it showed
+
+One run of `b2fbe0114`, with 283.5 million payments, 3,000 views and 11,250 events/s. It did not reach the builds, and its answers were not checked.
+
+| | |
+|---|---|
+| Disk | 8.2 GB on a node, or about 175 B a payment. The goal is 220 |
+| Steady expiry | Results mostly 150 to 500 ms late, but every few minutes 3 to 30 s, with refusals |
+| A burst of three times the rate | 50 s late |
+| `limit`, `recent`, `whole` | 0.85 s, 3.8 s and 115 s. `whole` got payments refused |
+| `slow` | 77 s late, until a retry outlived `--remember-writes` and ended the run |
+
+The profiles showed two causes: [starved operators](bugs/index-pages-starve-operators.md), and [a scan that took half of the core](bugs/long-scan-halves-the-core.md).

@@ -45,7 +45,8 @@ public record Bench(
 
   /** The same run, whose analyst may kill and start these nodes. */
   public Bench withNodes(Churn.Nodes nodes) {
-    return new Bench(workload, trial, findsRate, probes, trace, tasks.map(plan -> plan.withNodes(nodes)));
+    return new Bench(
+        workload, trial, findsRate, probes, trace, tasks.map(plan -> plan.withNodes(nodes)));
   }
 
   /** What the generators of one run must agree on. */

@@ -172,7 +172,16 @@ public final class Testbed implements AutoCloseable {
   Analyst hireAnalyst(Analyst.Plan plan, Duration steady, FaultSource faults) {
     Duration retention = TrueSize.RETENTION.plusSeconds(driver.historyAge().toSeconds());
     Kept.begin(addresses.getFirst(), retention);
-    analyst = Optional.of(new Analyst(plan, steady, addresses.getLast(), checked.getFirst().name(), retention, faults, log));
+    analyst =
+        Optional.of(
+            new Analyst(
+                plan,
+                steady,
+                addresses.getLast(),
+                checked.getFirst().name(),
+                retention,
+                faults,
+                log));
     return analyst.get();
   }
 

@@ -1,9 +1,9 @@
 package dev.dunlin.bench;
 
-import dev.dunlin.bench.analyst.Task;
 import static dev.dunlin.bench.Report.line;
 
 import dev.dunlin.bench.analyst.Analyst;
+import dev.dunlin.bench.analyst.Task;
 import dev.dunlin.bench.faults.FaultFigures;
 import dev.dunlin.bench.tollgate.TrueSize;
 import java.time.Duration;
@@ -18,9 +18,17 @@ import tools.jackson.databind.node.ObjectNode;
  * @param diskBytesPeak the most that all nodes' folders held together, or 0 if it is not known
  */
 record TrueSizeReport(TrueSize size, List<Analyst.Outcome> tasks, long diskBytesPeak) {
-  /** Whether each task was done, and neither those nor the steady load held up any write. A cold start must. */
+  /**
+   * Whether each task was done, and neither those nor the steady load held up any write. A cold
+   * start must.
+   */
   boolean passed(List<FaultFigures> events, Duration limit) {
-    List<String> own = tasks.stream().map(Analyst.Outcome::task).filter(task -> task != Task.COLD).map(Task::label).toList();
+    List<String> own =
+        tasks.stream()
+            .map(Analyst.Outcome::task)
+            .filter(task -> task != Task.COLD)
+            .map(Task::label)
+            .toList();
     return tasks.stream().allMatch(outcome -> outcome.failure().isEmpty())
         && events.stream()
             .filter(event -> event.event().equals(Analyst.STEADY) || own.contains(event.event()))

@@ -1,7 +1,7 @@
 package dev.dunlin.bench.analyst;
 
-import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.check.AskedQuery;
+import dev.dunlin.bench.churn.Churn;
 import dev.dunlin.bench.faults.FaultSource;
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.tollgate.StandingQuery;
@@ -51,7 +51,10 @@ public final class Analyst implements FaultSource {
   private volatile boolean isDone;
   private Optional<Thread> thread = Optional.empty();
 
-  /** The payments have that retention, and {@code steady} is the time before the first task. A cold start ends with a read of {@code view}. */
+  /**
+   * The payments have that retention, and {@code steady} is the time before the first task. A cold
+   * start ends with a read of {@code view}.
+   */
   public Analyst(
       Plan plan,
       Duration steady,

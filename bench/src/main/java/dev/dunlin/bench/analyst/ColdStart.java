@@ -1,17 +1,17 @@
 package dev.dunlin.bench.analyst;
 
-import dev.dunlin.client.NodeInfo;
-import dev.dunlin.bench.support.BenchException;
-import java.util.function.Predicate;
-import java.util.Optional;
-import dev.dunlin.bench.support.Census;
 import dev.dunlin.bench.churn.Churn;
+import dev.dunlin.bench.support.BenchException;
+import dev.dunlin.bench.support.Census;
 import dev.dunlin.bench.support.Jdbc;
+import dev.dunlin.client.NodeInfo;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Has all nodes killed and started, and times the first read of a view. */
 record ColdStart(String address, String view, Analyst.Plan plan, Consumer<String> log) {

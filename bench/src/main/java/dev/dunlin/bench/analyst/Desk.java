@@ -1,23 +1,21 @@
 package dev.dunlin.bench.analyst;
 
 import dev.dunlin.bench.check.AskedQuery;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.io.IOException;
 import dev.dunlin.bench.check.Kept;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
 import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.bench.tollgate.TrueSize;
+import java.io.IOException;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /** Carries out the analyst's tasks, and remembers the views and the retention that they leave. */

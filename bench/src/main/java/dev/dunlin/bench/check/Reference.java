@@ -2,9 +2,6 @@ package dev.dunlin.bench.check;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
-import java.time.LocalDateTime;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.support.Parallel;
@@ -17,10 +14,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 

@@ -2,7 +2,6 @@ package dev.dunlin.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.LocalDate;
 import dev.dunlin.bench.support.Crew;
 import dev.dunlin.bench.support.Jdbc;
 import dev.dunlin.bench.tollgate.QuerySet;
@@ -28,6 +27,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

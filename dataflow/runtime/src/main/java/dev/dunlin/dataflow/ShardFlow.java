@@ -66,8 +66,8 @@ public interface ShardFlow {
     double ringShare();
 
     /**
-     * This shard's rows of a table whose keys hash onto an arc, as they were before an epoch
-     * that is not finished yet. It need give only what is demanded, and a row may come with its
+     * This shard's rows of a table whose keys hash onto an arc, as they were before an epoch that
+     * is not finished yet. It need give only what is demanded, and a row may come with its
      * retraction.
      */
     void scanTable(RelationId table, long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows);

@@ -21,9 +21,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the steps of all scans. A step grows while its epoch takes little longer than one with
- * no step, and halves when it takes much longer. It also stays so small that its rows take a
- * fraction of what a pass may hold.
+ * Chooses the steps of all scans. A step grows while its epoch takes little longer than one with no
+ * step, and halves when it takes much longer. It also stays so small that its rows take a fraction
+ * of what a pass may hold.
  *
  * <p>One step is under way at a time, so there are fewer when epochs queue up. But in a large
  * cluster an epoch mostly waits for messages. A second step may then follow before the first has
@@ -228,7 +228,8 @@ final class BackfillPacer {
     // An epoch's length is too noisy to show that a step has cost next to nothing. CPU time can.
     double growth = step.extraMillisMax / Math.max(step.extraMillis, CPU_FACTOR * cpuMillis);
     if (!isWary && growth > WARY_GROWTH_MAX) {
-      scale = Math.max(scale, Math.min(growth, GROWTH_MAX) * step.rows / (double) settings.sliceRows());
+      scale =
+          Math.max(scale, Math.min(growth, GROWTH_MAX) * step.rows / (double) settings.sliceRows());
     }
   }
 
@@ -240,7 +241,8 @@ final class BackfillPacer {
    */
   List<BuildOrder.Move> step(
       List<Scan> all, Map<RelationId, Long> tableRows, Map<Long, ReadAheadReport> readAhead) {
-    if (finished < stepEpoch && (!readAhead.keySet().equals(readAheadTags) || !endsOf(all).equals(ends))) {
+    if (finished < stepEpoch
+        && (!readAhead.keySet().equals(readAheadTags) || !endsOf(all).equals(ends))) {
       // The unfinished step says nothing of these scans, and must not be taken for their first.
       return List.of();
     }

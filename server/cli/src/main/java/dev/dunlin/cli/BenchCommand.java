@@ -280,15 +280,17 @@ final class BenchCommand implements Callable<Integer> {
                   settings.port(),
                   settings.coresPerNode(),
                   settings.memoryPerNode()));
-      return bench.withNodes(new LocalNodes(local)).run(
-          local.addresses(),
-          rig,
-          churn.map(pace -> pace.withNodes(new LocalNodes(local))),
-          FaultSource.NONE,
-          cores,
-          peak,
-          scratch.folder(),
-          this::log);
+      return bench
+          .withNodes(new LocalNodes(local))
+          .run(
+              local.addresses(),
+              rig,
+              churn.map(pace -> pace.withNodes(new LocalNodes(local))),
+              FaultSource.NONE,
+              cores,
+              peak,
+              scratch.folder(),
+              this::log);
     }
   }
 

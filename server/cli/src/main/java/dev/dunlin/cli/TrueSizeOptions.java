@@ -1,6 +1,5 @@
 package dev.dunlin.cli;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.dunlin.bench.analyst.Analyst;
@@ -10,6 +9,7 @@ import dev.dunlin.core.Lists;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -122,7 +122,11 @@ final class LoopedShards {
       shards.forEach(shard -> shard.flow.advance());
     }
     for (int index = 0; index < shards.size(); index++) {
-      shards.get(index).tables.computeIfAbsent(id, _ -> new ArrayList<>()).add(owners.take(changes, index));
+      shards
+          .get(index)
+          .tables
+          .computeIfAbsent(id, _ -> new ArrayList<>())
+          .add(owners.take(changes, index));
     }
     shards.forEach(Shard::tidy);
     if (epoch % SURVEY_EPOCHS == 0) {

@@ -2,13 +2,16 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.sim.world.Speed;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Builds where a step waits as long for messages as it does among 800 nodes. All times are simulated. */
+/**
+ * Builds where a step waits as long for messages as it does among 800 nodes. All times are
+ * simulated.
+ */
 class DistantBuildsTest {
   private static final int ROWS = 240_000;
 
@@ -16,7 +19,11 @@ class DistantBuildsTest {
   private static final long DISTANT_MICROS = 33_000;
 
   private final Payments shop =
-      new Payments(Settings.DEFAULT.withEpochMillis(200).withBuilds(new BuildSettings(1_024, 1, 16_384, 100_000)), 1L << 30);
+      new Payments(
+          Settings.DEFAULT
+              .withEpochMillis(200)
+              .withBuilds(new BuildSettings(1_024, 1, 16_384, 100_000)),
+          1L << 30);
 
   @BeforeEach
   void load() {

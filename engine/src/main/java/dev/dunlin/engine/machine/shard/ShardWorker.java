@@ -440,6 +440,7 @@ public final class ShardWorker {
       if (switches.advance(sender::exchange) || flows) {
         queueAdvance();
       }
+      questions.advanced(openEpoch - 1, flowed, flows);
       questions.answerWaiting();
       chores.queue();
       footprint.weighIfPast(caches.shareBytes() / 4);
