@@ -42,7 +42,7 @@ public record AskedQuery(
         Jdbc.number(connection, "SHOW min_version"),
         requireNonNullElse(
             (LocalDateTime) rows.getFirst().getFirst(), LocalDate.EPOCH.atStartOfDay()),
-        rows.stream().map(row -> row.subList(1, row.size())).toList());
+        rows.stream().<List<@Nullable Object>>map(row -> row.subList(1, row.size())).toList());
   }
 
   /** For a query that may give any payments: each must be as the table has it. */
