@@ -137,3 +137,15 @@ One run of `b2fbe0114`, with 283.5 million payments, 3,000 views and 11,250 even
 | `slow` | 77 s late, until a retry outlived `--remember-writes` and ended the run |
 
 The profiles showed two causes: [starved operators](bugs/index-pages-starve-operators.md), and [a scan that took half of the core](bugs/long-scan-halves-the-core.md).
+
+With no load, the same build took these times, in seconds:
+
+| `limit` | `whole` | `filter` | `since` | `aggregate` | `join` |
+|---|---|---|---|---|---|
+| 0.8 | 25 | 35 | 5 | 31 | 81 |
+
+## A cold start
+
+The same folders were started again with empty page caches, by that build with both fixes. The first new version came 40 s after the roster, against a goal of 30: 24 s to open the state, and 15 s to replay five epochs.
+
+The full rate was then offered at once, and **the cold nodes did not keep up**. Versions all but stopped, and owners were marked slow and handed over to replicas that were colder still. They recovered about a minute after the load had ended. There is no profile of those minutes. Three nodes of a smaller model did the same once at 15,000 events/s, and caught up within 40 s at 5,625.

@@ -79,7 +79,10 @@ class CacheBudgetTest {
                 switch (method.getName()) {
                   case "bytes" -> operatorBytes;
                   case "shrink" -> shrink((long) arguments[0]);
-                  case "regrow" -> regrownBytes = (long) arguments[0];
+                  case "regrow" -> {
+                    regrownBytes = (long) arguments[0];
+                    yield null;
+                  }
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }
