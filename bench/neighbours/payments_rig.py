@@ -187,9 +187,11 @@ class Load:
         return "\n".join(["payment_id,card_id,merchant_id,amount,status,event_time", *rows])
 
     def save(self, csv: str) -> None:
-        """Rows replace their keys, so a repeat does no harm."""
+        """Rows replace their keys, so a repeat does no harm. A run that was cut short must not wait for these."""
         link = self.links.get()
         for _ in range(300):
+            if not threading.main_thread().is_alive():
+                break
             try:
                 post(link, "/v1/tables/payments/rows?write_mode=parts", "text/csv", csv)
                 break
