@@ -48,7 +48,7 @@ A user who may not read the view's tables used to get her snapshot from all of t
 Each subscriber still began with a subscription of its own, which it held during its lookup. We took that for a small, constant cost. It passed with 9,000 on three nodes, and failed with 16,265 on five: see below.
 A profile of a smaller crowd showed the event loop asking, for each waiting subscriber at each tick, whether there was room for its question. And by reading the code we found worse. After a lookup that took over 128 versions, each subscriber's own subscription was too far behind for the next to join, so each became a feed.
 
-Now a shared lookup opens one subscription for all its sharers, and a subscriber that is far behind its snapshot resumes from there. With both, 40,000 on five nodes had exact copies. We did not find out which of the two that owes more to.
+Now a shared lookup opens one subscription for all its sharers, and a subscriber that is far behind its snapshot resumes from there. With both, 40,000 on five nodes had exact copies. We did not try either alone.
 
 ## Measured
 
@@ -87,6 +87,13 @@ Confirmations are now shared once four are under way, and the count of open ques
 
 The rest is plain work, about a millisecond for each start, on threads that outrank the shards' workers. So a `Turnstile` lets each role start 150 sessions a second for each core.
 A bound on starts that run at once was only argued: a start mostly waits, so that would not bound its CPU.
+
+| 9,000 on three nodes of one core, one run each | rule's p99 while all connect, ms | that took, s | while they reconnect | that took |
+|---|---|---|---|---|
+| no turnstile | 3,374 | 8.6 | 833 | 8.7 |
+| with it | 946 | 20.5 | 472 | 23.9 |
+
+So the rule gains, and the crowd waits for it. When the same nodes were told that they had two cores each, of four in all, the turnstile hardly bound and gained nothing: 4,790 and 717 ms.
 
 ## What is left
 

@@ -36,8 +36,16 @@ A build's step can make an epoch late, so builds are judged only after 2 s. We f
 
 ## Measured
 
-One run of `bench/neighbours/costly_view.py` had three nodes on four busy cores. The load rose at once from 2,000 to 80,000 payments a second.
-The view was suspended, no write was refused, and the rule's p99 in those 4 s was 827 ms. The view came back exact once the load had fallen.
+`bench/neighbours/costly_view.py` ran twice, with three nodes on four cores of a busy machine. The load rose at once from 2,000 to 60,000 payments a second. No write was refused, and the view came back exact once the load had fallen.
+
+| | rule's p99, ms |
+|---|---|
+| that load with no costly view, on new processes | 330, 197 |
+| the 4 s in which it rises, and the view is suspended | 765, 1,235 |
+| the next 6 s | 106, 87 |
+| the 6 s in which the view is tried again, and suspended again | 726, 654 |
+
+An earlier run at 80,000 a second refused nothing either. We have no run on a quiet machine, or on more than three nodes.
 
 ## What is left
 

@@ -70,3 +70,6 @@ Epochs went on past a storm, but admission counted a row until *every* view had 
 
 A storm is a version that has stood for 250 ms while the tables are over three epochs ahead, if this node gave it few rows and has had no overload for 30 s. The last two keep a true overload from getting the larger bound.
 In `StallCasesTest`, a correction of 300,000 payments lasts 3.3 s, and a write of 5,000 rows comes every 100 ms. Without the rule 8 of 33 were saved by its end, and with it 33 of 34.
+
+On real nodes we did not get a storm that long. `bench/neighbours/storm.py` changed a card with a million payments under nine views, on three nodes and four busy cores, at 15,000 payments a second. It took about 1.5 s, no write was refused, and the subscriber got both changes, with the rule and without.
+**A rule that does not read the join still had a p99 of 549 and 422 ms meanwhile, against 164.** Without the new rule it had 550 and 401, against 178. So the goal of 1.25 times is missed there, and not for want of admission.

@@ -1,0 +1,27 @@
+# Lookups of an ordinary user, and beside a large definition
+
+## The problem
+
+A tester found that an ordinary user's lookups took longer than an administrator's, and that all lookups stood still for up to 4.8 s while an analyst created a view with a model of 200 trees.
+
+## What we found
+
+`bench/neighbours/lookups.py` ran once, over HTTP, with three nodes on four busy cores at 10,000 payments a second.
+
+| lookups, ms | p50 | p99 | the longest while the model is built |
+|---|---|---|---|
+| administrator | 9.0 | 33 | 509 |
+| a user with only the view | 13.6 | 83 | 1,343 |
+
+Without credentials, each HTTP request that named an ordinary user asked every shard whether she exists, even if the node knew her. It now asks only about a name that it does not know. **We did not measure again after that,** and it does not explain the tester's gap, which was on lasting connections.
+
+The event loop had few samples in planning the model. The workers had many in evaluating and analysing it, for the build's scan too, and they take no lookup in the middle of that. That is not fixed.
+
+## A view whose conditions can fail
+
+Such a view is still scanned for a user who may not read its tables. If only some keys' lookups failed, they would tell her which hidden rows exist.
+
+| option | why not, or why |
+|---|---|
+| Keep a count of each view's rows in error, and look up while it is 0. Argued, not built | Most views compute their last steps only when they are read, so every write would pay for that count |
+| **Let the view's owner ask for `on_error = 'skip'`. Built** | The view then holds no error, so she gets the administrator's plan |
