@@ -40,3 +40,19 @@ A hold used to be renewed by asking for it again. A restarted node would then op
 
 An interrupted backup's files are not reused, which the first design would have allowed.
 `PruningTest` lets backups and prunes cut into each other before any request, or die there.
+
+## Measured
+
+Three nodes of one core had 20 million payments under 3,000 views, and 5.4 GB of folders. They shared four cores of a busy machine, and the place was a local folder. Each row is one backup at rest, whose time includes the wait for a checkpoint.
+
+| backup | its size | sent | time |
+|---|---|---|---|
+| the first, by the nodes | 462 MB | 462 MB | 3.1 s |
+| the first, by the command | 464 MB | 464 MB | 3.5 s |
+| with nothing new | 462 MB | 0 | 2.5 s |
+| after 2 million more payments | 505 MB | 50 MB, 10% | 2.7 s |
+| after another 2 million | 549 MB | 85 MB, 16% | 2.7 s |
+| after another 2 million | 592 MB | 43 MB, 7% | 2.7 s |
+
+The second of those three met a merge. A merge of a shard's oldest segments would send all of that shard again, so 25% is usual and not a bound.
+After a prune, four nodes restored the last backup's tables in 56 s, with equal counts and sums. That the speed grows with the nodes was not measured, since all had one disk.

@@ -35,3 +35,22 @@ The simulator has one build, so its two releases differ only in the levels that 
 
 That build was to be a patch file. But a patch breaks when a line near it moves, so it is a list of short anchors with their replacements. Only the edited classes are compiled, which takes seconds, and they come first on the class path.
 The changed message is membership's. The engine's messages take the same gate from the roster, but no edit tries one.
+
+Golden files of messages were meant to be samples from the simulator. But messages have no common reader, and any change of timing would move the samples. So that file lists the calls of `WireWriter` in the bytecode, which covers every writer and depends on no run.
+
+## Measured
+
+`bench/maintenance/upgrade.py --payments 300000 --cards 100000 --rate 2000 --seconds 330 --quiet 8 --nodes 4 --cores-per-node 1 --heap-mb 1500 --seed 7101` is one run, with 3,000 views and 400 subscribers.
+The nodes and the generator shared four cores, on a machine whose load average was over 100. The waits are from when a write was due until its last subscriber had it.
+
+| step | p50 | p99 |
+|---|---|---|
+| before | 172 ms | 389 ms |
+| seven restarts by `SIGTERM`, two of them back to the old release | 137 to 179 ms | 688 to 998 ms |
+| a kill, and a start with the new release | 195 ms | 1,717 ms |
+| `raise-level` | 147 ms | 740 ms |
+| all steps, 274 s | 165 ms | 957 ms |
+
+The answers were right, and no subscriber needed a snapshot. Seven of 33,000 writes got one `57P03`, and the client saved each within 170 ms. For that, the benchmark calls the run not sustained.
+Each was due within 90 ms after a stopping node was voted out, so they seem to be that node's last answers. The trace does not name the node.
+No run had spare replicas or a wide log, or more than one machine.

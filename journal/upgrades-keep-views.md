@@ -33,6 +33,9 @@ They were stopped and started twice with no load, first with the same release an
 |---|---|---|
 | 3 million | 6.6 s | 7.2 s |
 | 10 million | 10.8 s | 10.4 s |
+| 20 million, with seed 9311 and the new log | 11.4 s | 11.0 s |
 
 All 3,000 views were live at their first query version. Twelve, drawn by a hash of their names, had the same rows as before.
-In the smaller run they also equalled their queries after thousands of corrections and deletes. In the larger, a query was too large to run once, so that check did not end. Twenty million payments were not tried.
+In the smallest run they also equalled their queries after thousands of corrections and deletes. In the second, a query was too large to run once, so that check did not end, and the third did not try it.
+
+`test_connectors_resume_over_the_upgrade.py` kills the real 0.8 while a Kafka source, a PostgreSQL subscription and three kinds of sink are busy. After the upgrade each row has passed once, with no new snapshot.

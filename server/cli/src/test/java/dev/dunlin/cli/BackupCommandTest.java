@@ -439,7 +439,7 @@ class BackupCommandTest {
     }
   }
 
-  private static long versionOf(Path backup) {
+  static long versionOf(Path backup) {
     return manifestOf(backup).version();
   }
 

@@ -72,6 +72,10 @@ public final class FunctionTable {
     return ALL.byName.containsKey(name);
   }
 
+  static List<Overload> all() {
+    return ALL.byName.values().stream().flatMap(List::stream).toList();
+  }
+
   static List<Overload> named(String name) {
     return ALL.byName.getOrDefault(name, List.of());
   }
