@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.dunlin</groupId>
   <artifactId>dunlin</artifactId>
-  <version>0.1.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>A streaming SQL engine with no master node</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.dunlin</groupId>
     <artifactId>dunlin</artifactId>
-    <version>0.1.0</version>
+    <version>0.9.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>dunlin-dataflow</artifactId>

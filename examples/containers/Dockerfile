@@ -1,4 +1,4 @@
-# Build it in an unpacked package: docker build -t dunlin:0.1.0 -f examples/containers/Dockerfile .
+# Build it in an unpacked package: docker build -t dunlin:0.9.0 -f examples/containers/Dockerfile .
 FROM eclipse-temurin:25-jdk
 
 RUN useradd --uid 10001 --no-create-home dunlin \

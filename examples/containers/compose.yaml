@@ -2,7 +2,7 @@
 name: dunlin
 
 x-node: &node
-  image: dunlin:0.1.0
+  image: dunlin:0.9.0
   restart: on-failure
   stop_grace_period: 75s
   mem_limit: 2g

@@ -62,14 +62,14 @@ spec:
       initContainers:
         # The group may read a mounted secret, and a node refuses such a key.
         - name: credentials
-          image: dunlin:0.1.0
+          image: dunlin:0.9.0
           command: [install, -m, "600", /secret/ca.crt, /secret/ca.key, /secret/admin.scram, /etc/dunlin]
           volumeMounts:
             - { name: secret, mountPath: /secret, readOnly: true }
             - { name: credentials, mountPath: /etc/dunlin }
       containers:
         - name: dunlin
-          image: dunlin:0.1.0
+          image: dunlin:0.9.0
           args:
             - node
             - --dir=/var/lib/dunlin/data

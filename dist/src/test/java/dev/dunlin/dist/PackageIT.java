@@ -1,5 +1,6 @@
 package dev.dunlin.dist;
 
+import dev.dunlin.plan.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -24,5 +25,6 @@ class PackageIT {
     Path link =
         Files.createSymbolicLink(folder.resolve("dunlin"), unpacked.home().resolve("bin/dunlin"));
     assertThat(unpacked.run(link, "--version")).isEqualTo("dunlin " + Unpacked.VERSION + "\n");
+    assertThat(Unpacked.VERSION).startsWith("0." + Level.NEWEST.number() + ".");
   }
 }
