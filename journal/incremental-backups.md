@@ -56,3 +56,13 @@ Three nodes of one core had 20 million payments under 3,000 views, and 5.4 GB of
 
 The second of those three met a merge. A merge of a shard's oldest segments would send all of that shard again, so 25% is usual and not a bound.
 After a prune, four nodes restored the last backup's tables in 56 s, with equal counts and sums. That the speed grows with the nodes was not measured, since all had one disk.
+
+Under load, on the same cores: `bench/maintenance/backup.py --payments 10000000 --cards 200000 --rate 4000 --seconds 110 --quiet 7 --nodes 3 --cores-per-node 1 --heap-mb 2000 --seed 7207 --full`. That one run took seven full backups of about 240 MB by the nodes, in 4.2 to 6.6 s each.
+
+| writes that were due | p50 | p99 |
+|---|---|---|
+| between backups | 91 ms | 206 ms |
+| during a backup, or in the second after it | 107 ms | 250 ms |
+
+That is 21% more. But those spans include the command's start and its wait for a checkpoint, so a backup that sends for minutes may cost more. Jobs are not paced, beyond one at a time for each 8 cores of a node.
+The run's last comparison of sums timed out behind the restored views' backfill.

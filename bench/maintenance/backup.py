@@ -19,7 +19,10 @@ from pathlib import Path
 
 from live_load import await_line, cluster, dunlin, live_waits, parser_of, started, tollgate
 
-CHECKSUM = "SELECT count(*), sum(amount), sum(payment_id % 1000003), max(event_time) FROM payments"
+# While the restored views are built, a fresh read could time out.
+CHECKSUM = (
+    "SET read_mode = 'latest'; SELECT count(*), sum(amount), sum(payment_id % 1000003), max(event_time) FROM payments"
+)
 # What a backup has held up shows a little after its end.
 AFTERMATH_SECONDS = 1.0
 

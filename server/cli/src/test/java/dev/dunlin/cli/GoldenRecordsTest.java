@@ -1,5 +1,6 @@
 package dev.dunlin.cli;
 
+import java.io.File;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import dev.dunlin.backup.Place;
@@ -143,9 +144,9 @@ class GoldenRecordsTest {
   /** A line for each method that calls a {@link WireWriter}. */
   private static List<String> codecs() throws IOException {
     List<String> lines = new ArrayList<>();
-    try (Stream<Path> modules = Files.find(Path.of("../.."), 4, (path, _) -> path.endsWith("target/classes"))) {
-      for (Path classes : modules.toList()) {
-        try (Stream<Path> files = Files.walk(classes)) {
+    for (String entry : NodeJvm.classPath().split(File.pathSeparator, -1)) {
+      if (Path.of(entry).endsWith("target/classes")) {
+        try (Stream<Path> files = Files.walk(Path.of(entry))) {
           for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
             addCodecs(ClassFile.of().parse(file), lines);
           }
