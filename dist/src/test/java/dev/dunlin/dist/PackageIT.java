@@ -1,8 +1,8 @@
 package dev.dunlin.dist;
 
-import dev.dunlin.plan.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.plan.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

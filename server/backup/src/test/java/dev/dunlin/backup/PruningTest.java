@@ -35,6 +35,17 @@ class PruningTest {
     assertThat(givenUp).isPositive();
   }
 
+  /** A prune that looked just before the claim may be about to delete the first backup's files. */
+  @Test
+  void aBackupTakesFilesFromTheNewestThatIsFinishedOnceItIsClaimed() {
+    World world = new World(0);
+    world.depth = DEPTH_MAX + 1;
+    world.end(world.claim());
+    Running second = world.claim();
+    world.beforeNextCreate = () -> world.end(second);
+    assertThat(world.claim().claim().base()).map(BackupManifest::version).contains(2L);
+  }
+
   /** A backup between its claim and its manifest. */
   private record Running(Repository.Claim claim, List<BackupManifest.Entry> saved) {}
 
@@ -44,6 +55,7 @@ class PruningTest {
 
   private static final class World implements Place {
     int givenUpCount;
+    Runnable beforeNextCreate = () -> {};
 
     private final int seed;
     private final SplittableRandom random;
@@ -167,6 +179,9 @@ class PruningTest {
     @Override
     public void create(String name, byte[] contents) {
       cutIn();
+      Runnable scripted = beforeNextCreate;
+      beforeNextCreate = () -> {};
+      scripted.run();
       if (files.putIfAbsent(name, contents) != null) {
         throw new BackupException(name + " exists");
       }

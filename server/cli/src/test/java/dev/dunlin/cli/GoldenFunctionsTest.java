@@ -1,10 +1,11 @@
 package dev.dunlin.cli;
 
-import dev.dunlin.expr.function.FunctionResults;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import java.util.ArrayList;
+
+import dev.dunlin.expr.function.FunctionResults;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -15,7 +16,8 @@ class GoldenFunctionsTest {
   void functionsCastsAndHashesGiveWhatTheyGave(Goldens goldens) throws IOException {
     List<String> lines = new ArrayList<>();
     FunctionResults.bySignature()
-        .forEach((signature, results) -> lines.add(signature + " " + Goldens.digest(results.getBytes(UTF_8))));
+        .forEach((signature, results) ->
+            lines.add(signature + " " + Goldens.digest(results.getBytes(UTF_8))));
     goldens.check("functions.txt", lines);
   }
 }

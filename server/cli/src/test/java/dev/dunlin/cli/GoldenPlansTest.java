@@ -1,40 +1,41 @@
 package dev.dunlin.cli;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
-import dev.dunlin.core.WireReader;
-import dev.dunlin.core.WireWriter;
+import dev.dunlin.bench.tollgate.QuerySet;
+import dev.dunlin.bench.tollgate.StandingQuery;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.core.WireReader;
+import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.operators.Faults;
-import dev.dunlin.sql.Binder;
+import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.DefinitionCodec;
+import dev.dunlin.plan.Level;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
+import dev.dunlin.sql.Binder;
 import dev.dunlin.sql.Sql;
 import dev.dunlin.sql.Statement;
-import dev.dunlin.bench.tollgate.QuerySet;
-import dev.dunlin.bench.tollgate.StandingQuery;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every node plans a logged view by itself, so all releases must make the same plan of it. */
 class GoldenPlansTest {
   private static final String RELATIONS = "relations.gz";
-  private static final Path QUERIES = Path.of("../../sql/frontend/src/test/resources/dev/dunlin/sql");
+  private static final Path QUERIES =
+      Path.of("../../sql/frontend/src/test/resources/dev/dunlin/sql");
   private static final int RELATIONS_FOR_EACH_LINE = 50;
 
   private final Relations catalog = new Relations(new ArrayList<>());
@@ -45,8 +46,11 @@ class GoldenPlansTest {
     if (goldens.isRefreshed()) {
       bindAll();
       Files.createDirectories(goldens.file(""));
-      try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(goldens.file(RELATIONS)))) {
-        out.write(WireWriter.encode(all -> all.writeList(catalog.relations(), DefinitionCodec::writeRelation)));
+      try (OutputStream out =
+          new GZIPOutputStream(Files.newOutputStream(goldens.file(RELATIONS)))) {
+        out.write(
+            WireWriter.encode(
+                all -> all.writeList(catalog.relations(), DefinitionCodec::writeRelation)));
       }
     }
     List<Relation> relations = read(goldens);
@@ -63,7 +67,10 @@ class GoldenPlansTest {
       if (number % RELATIONS_FOR_EACH_LINE == 0 || number == relations.size()) {
         lines.add(
             "through %s: %d operators, %s"
-                .formatted(relation.name(), planner.endEpoch().nextOperator(), Goldens.digest(WireWriter.encode(planner::write))));
+                .formatted(
+                    relation.name(),
+                    planner.endEpoch().nextOperator(),
+                    Goldens.digest(WireWriter.encode(planner::write))));
       }
     }
     goldens.check("plans.txt", lines);
@@ -80,11 +87,16 @@ class GoldenPlansTest {
   /** The benchmark's 3,000 views, and those of the binder's test queries that can be views. */
   private void bindAll() throws IOException {
     QuerySet.schema().forEach(this::create);
-    QuerySet.named("full").queries().stream().map(StandingQuery::createStatement).forEach(this::create);
-    Files.readAllLines(QUERIES.resolve("schema.sql")).stream().filter(line -> line.startsWith("CREATE")).forEach(this::create);
+    QuerySet.named("full").queries().stream()
+        .map(StandingQuery::createStatement)
+        .forEach(this::create);
+    Files.readAllLines(QUERIES.resolve("schema.sql")).stream()
+        .filter(line -> line.startsWith("CREATE"))
+        .forEach(this::create);
     for (String query : Files.readAllLines(QUERIES.resolve("queries.sql"))) {
       try {
-        create("CREATE MATERIALIZED VIEW query_%d AS %s".formatted(catalog.relations().size(), query));
+        create(
+            "CREATE MATERIALIZED VIEW query_%d AS %s".formatted(catalog.relations().size(), query));
       } catch (SqlException _) {
         // Such as one with two columns of one name.
       }

@@ -1,30 +1,31 @@
 package dev.dunlin.cli;
 
-import java.io.File;
-import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import dev.dunlin.backup.Place;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Base64;
-import java.util.SortedMap;
-import java.util.stream.Stream;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.nio.file.Files;
+
+import dev.dunlin.backup.Place;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.plan.Level;
 import dev.dunlin.engine.machine.protocol.Command;
+import dev.dunlin.plan.Level;
+import java.io.File;
+import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.MethodModel;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +48,8 @@ class GoldenRecordsTest {
   private static final int COMMAND_BYTES_MAX = 2_000;
 
   /** What they write goes to clients, whose protocol has its own versions. */
-  private static final List<String> PACKAGES_LEFT_OUT = List.of("dev/dunlin/client/", "dev/dunlin/serve/", "dev/dunlin/bench/", "dev/dunlin/chaos/");
+  private static final List<String> PACKAGES_LEFT_OUT =
+      List.of("dev/dunlin/client/", "dev/dunlin/serve/", "dev/dunlin/bench/", "dev/dunlin/chaos/");
 
   @TempDir Path folder;
   private final List<LocalCluster> started = new ArrayList<>();
@@ -85,10 +87,12 @@ class GoldenRecordsTest {
       }
       LocalCluster original = start("original", 3, "--shards-per-node=1");
       EveryKind.create(original);
-      Run.dunlin("backup", "--connect", original.addresses().getFirst(), "--to", backup).assertSuccess();
+      Run.dunlin("backup", "--connect", original.addresses().getFirst(), "--to", backup)
+          .assertSuccess();
     }
     LocalCluster restored = start("restored", 3);
-    Run restore = Run.dunlin("restore", "--connect", restored.addresses().getFirst(), "--from", backup);
+    Run restore =
+        Run.dunlin("restore", "--connect", restored.addresses().getFirst(), "--from", backup);
     assertThat(restore.status()).as("%s%s", restore.errors(), goldens.advice()).isZero();
     EveryKind.check(restored, BackupCommandTest.versionOf(backup));
   }
@@ -105,7 +109,9 @@ class GoldenRecordsTest {
       newest.write(CODECS, codecs);
     }
     assertThat(codecs)
-        .as("the fields in %s. A change to those of a released level must wait for the next level. Once that is so, run ./dunlin goldens", newest.file(CODECS))
+        .as(
+            "the fields in %s. A change to those of a released level must wait for the next level. Once that is so, run ./dunlin goldens",
+            newest.file(CODECS))
         .containsExactlyInAnyOrderElementsOf(newest.read(CODECS));
   }
 
@@ -116,7 +122,9 @@ class GoldenRecordsTest {
 
   private static String lineOf(byte[] encoded) {
     Command command = Command.decode(encoded);
-    return command.getClass().getSimpleName() + " " + Base64.getEncoder().encodeToString(command.encode());
+    return command.getClass().getSimpleName()
+        + " "
+        + Base64.getEncoder().encodeToString(command.encode());
   }
 
   private List<String> commandsOfARealCluster() throws Exception {
@@ -128,7 +136,8 @@ class GoldenRecordsTest {
     cluster.stop();
     SortedMap<String, String> byKindAndLength = new TreeMap<>();
     for (NodeProcess node : cluster.nodes()) {
-      ByteBuffer log = ByteBuffer.wrap(Files.readAllBytes(node.folder().resolve("inputs/input-000000001.log")));
+      ByteBuffer log =
+          ByteBuffer.wrap(Files.readAllBytes(node.folder().resolve("inputs/input-000000001.log")));
       while (log.remaining() >= HEADER_BYTES && log.getInt(log.position()) != 0) {
         byte[] payload = new byte[log.getInt(log.position() + LENGTH_AT)];
         boolean isInput = log.getShort(log.position() + KIND_AT) == INPUT;
@@ -164,7 +173,8 @@ class GoldenRecordsTest {
     for (MethodModel method : type.methods()) {
       List<String> fields = new ArrayList<>();
       String value = "";
-      for (CodeElement step : method.code().stream().flatMap(code -> code.elementStream()).toList()) {
+      for (CodeElement step :
+          method.code().stream().flatMap(code -> code.elementStream()).toList()) {
         switch (step) {
           case InvokeInstruction call when call.owner().name().equalsString(WIRE_WRITER) -> {
             if (call.name().stringValue().startsWith("write")) {

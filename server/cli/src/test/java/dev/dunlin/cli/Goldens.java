@@ -1,15 +1,16 @@
 package dev.dunlin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.dunlin.plan.Level;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.HexFormat;
 import java.util.stream.Stream;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.util.zip.CRC32C;
-import dev.dunlin.plan.Level;
 
 /** The golden files of one level. See "Golden files" in docs/internals/upgrades.md. */
 record Goldens(Level level) {
@@ -56,8 +57,10 @@ record Goldens(Level level) {
 
   String advice() {
     return isReleased()
-        ? "Level %d is released, so the change must act only from the next level on".formatted(level.number())
-        : "Level %d is not released yet: if the change is meant, run ./dunlin goldens".formatted(level.number());
+        ? "Level %d is released, so the change must act only from the next level on"
+            .formatted(level.number())
+        : "Level %d is not released yet: if the change is meant, run ./dunlin goldens"
+            .formatted(level.number());
   }
 
   static String digest(byte[] bytes) {

@@ -1,22 +1,22 @@
 package dev.dunlin.expr.function;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import dev.dunlin.core.Type;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.Marks;
 import dev.dunlin.core.Hashing;
-import dev.dunlin.expr.Expr;
-import dev.dunlin.expr.Evaluator;
-import dev.dunlin.expr.TextFormat;
+import dev.dunlin.core.Marks;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
+import dev.dunlin.expr.Evaluator;
+import dev.dunlin.expr.Expr;
+import dev.dunlin.expr.TextFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What every stored call and cast makes of some fixed values, and how those values hash. */
 public final class FunctionResults {
@@ -35,7 +35,19 @@ public final class FunctionResults {
               values(Type.NUMERIC, "0.5", "-2.5", "123456789012345678901234.000001"),
               values(Type.REAL, "0", "1.5", "-Infinity"),
               values(Type.DOUBLE, "-0", "0.1", "2.5", "-1e15", "NaN"),
-              values(Type.TEXT, "", "a", " Straße É ", "a%b,a_c", "(a+)b", "12", "day", "hex", "Asia/Tokyo", "YYYY-MM-DD HH24:MI", "2021-03-04 05:06"),
+              values(
+                  Type.TEXT,
+                  "",
+                  "a",
+                  " Straße É ",
+                  "a%b,a_c",
+                  "(a+)b",
+                  "12",
+                  "day",
+                  "hex",
+                  "Asia/Tokyo",
+                  "YYYY-MM-DD HH24:MI",
+                  "2021-03-04 05:06"),
               values(Type.CHAR, "a  "),
               values(Type.UUID, "123e4567-e89b-12d3-a456-426614174000"),
               values(Type.DATE, "1969-12-31", "2020-02-29"),
@@ -43,7 +55,8 @@ public final class FunctionResults {
               values(Type.TIMESTAMP, "1969-12-31 23:59:59.999999", "2021-01-31 12:30:00"),
               values(Type.TIMESTAMPTZ, "1999-12-31 23:00:00-05", "2021-03-28 01:30:00+00"),
               values(Type.INTERVAL, "0", "5 minutes", "1 month -2 days"),
-              values(Type.JSONB, "null", "12", "[1, \"a\"]", "{\"b\": {\"c\": 1.50}, \"a\": [true]}"),
+              values(
+                  Type.JSONB, "null", "12", "[1, \"a\"]", "{\"b\": {\"c\": 1.50}, \"a\": [true]}"),
               values(Type.JSON, "[1,  2]", "{\"a\": 1, \"a\": 2}"),
               values(Type.BYTEA, "", "\\x00ff61"),
               values(Type.INET, "10.1.2.3/8", "::1"),
@@ -59,7 +72,8 @@ public final class FunctionResults {
   public static SortedMap<String, String> bySignature() {
     SortedMap<String, String> results = new TreeMap<>();
     for (Overload overload : FunctionTable.all()) {
-      int count = IntStream.range(0, ARGUMENTS_MAX).filter(overload::takes).findFirst().orElseThrow();
+      int count =
+          IntStream.range(0, ARGUMENTS_MAX).filter(overload::takes).findFirst().orElseThrow();
       String signature =
           IntStream.range(0, count)
               .mapToObj(place -> overload.parameter(place).sqlName())
@@ -68,10 +82,15 @@ public final class FunctionResults {
     }
     for (Expr value : VALUES) {
       Column column = Evaluator.compile(value).evaluate(ONE_ROW);
-      results.merge("hash of " + value.type().sqlName(), Hashing.hash(List.of(column), 1)[0] + " ", String::concat);
+      results.merge(
+          "hash of " + value.type().sqlName(),
+          Hashing.hash(List.of(column), 1)[0] + " ",
+          String::concat);
       for (Type target : VALUES.stream().map(Expr::type).distinct().toList()) {
         results.merge(
-            "casts of " + value.type().sqlName(), outcome(() -> Casts.explicit(value, target)), String::concat);
+            "casts of " + value.type().sqlName(),
+            outcome(() -> Casts.explicit(value, target)),
+            String::concat);
       }
     }
     return results;
@@ -80,18 +99,21 @@ public final class FunctionResults {
   private static String resultsOf(Overload overload, int count) {
     List<List<Expr>> choices =
         IntStream.range(0, count)
-            .mapToObj(place -> VALUES.stream().filter(value -> overload.takesAsItIs(place, value.type())).toList())
+            .mapToObj(place ->
+                VALUES.stream().filter(value -> overload.takesAsItIs(place, value.type())).toList())
             .toList();
     long combinations = choices.stream().mapToLong(List::size).reduce(1, Math::multiplyExact);
     StringBuilder text = new StringBuilder();
     for (int call = 0; call < Math.min(combinations, CALLS_MAX); call++) {
-      long rest = combinations <= CALLS_MAX ? call : Math.floorMod(Hashing.combine(0, call), combinations);
+      long rest =
+          combinations <= CALLS_MAX ? call : Math.floorMod(Hashing.combine(0, call), combinations);
       List<Expr> arguments = new ArrayList<>();
       for (List<Expr> choice : choices) {
         arguments.add(choice.get((int) (rest % choice.size())));
         rest /= choice.size();
       }
-      text.append(outcome(() -> new Expr.Call(overload.name(), arguments, overload.resultType(arguments))));
+      text.append(
+          outcome(() -> new Expr.Call(overload.name(), arguments, overload.resultType(arguments))));
     }
     return text.toString();
   }
@@ -110,6 +132,8 @@ public final class FunctionResults {
   }
 
   private static List<Expr> values(Type type, String... texts) {
-    return Stream.of(texts).<Expr>map(text -> new Expr.Literal(type, TextFormat.parse(type, text))).toList();
+    return Stream.of(texts)
+        .<Expr>map(text -> new Expr.Literal(type, TextFormat.parse(type, text)))
+        .toList();
   }
 }
