@@ -52,8 +52,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [spares](spares.md) | All three replicas run the shard, and race | |
 | [wide-log](wide-log.md) | A log that commits on any four of seven keepers, and the shortcuts that lose a write | |
 | [late-guests](late-guests.md) | No epoch, term or result waits for a node that owns no shard | |
-| [log-first](log-first.md) | Bulk writes are logged before they are routed. Built in part, and not in the product | |
-| [takeover](takeover.md) | Any replica takes a wide log over with no roster. Built in the log, and not in the product | |
+| [log-first](log-first.md) | Bulk writes are logged before they are routed. | |
+| [takeover](takeover.md) | A spare closes a stalled owner's epochs with no roster | |
+| [terms-that-outlive-owners](terms-that-outlive-owners.md) | One runtime for owners and spares, and three ways to send a hop | |
 
 ## Failover and moves
 
@@ -78,6 +79,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [online-backup](online-backup.md) | Backing up a running cluster, and restoring at any size | |
 | [copied-folders](copied-folders.md) | Telling a copied data folder from the original | |
 | [versions-that-skip](versions-that-skip.md) | Why version numbers jump at a cold start | |
+| [incremental-backups](incremental-backups.md) | Backups that copy only new files, written by the nodes | |
+| [rolling-upgrades](rolling-upgrades.md) | Why the level is in the roster, and how a second build tests that | |
 
 ## State and storage
 
@@ -173,6 +176,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [query-versions](query-versions.md) | Switching to a new query at one version | |
 | [short-replaces](short-replaces.md) | Keeping and sending a changed row without its old values | |
 | [last-rows](last-rows.md) | Giving subscribers a difference that fits in no heap | |
+| [definitions-in-a-large-catalog](definitions-in-a-large-catalog.md) | A definition looks closely only at what it has touched | |
+| [rules-as-code](rules-as-code.md) | Replaces under rules, the dbt adapter, and advisory locks | |
 
 ## Limits and overload
 
@@ -187,6 +192,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [results-of-any-size](results-of-any-size.md) | Streaming results and loads that exceed memory | |
 | [contained-exceptions](contained-exceptions.md) | Which internal errors suspend a view or refuse a definition, and which stop a node | |
 | [true-costs](true-costs.md) | Each view pays for its own functions | |
+| [shares](shares.md) | A view that is over its owner's share stops before payments do | |
 
 ## Clients and access
 
@@ -198,8 +204,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [credentials-and-tls](credentials-and-tls.md) | Credentials, and the choice of TLS engine | |
 | [users-and-grants](users-and-grants.md) | Users, owners and grants | |
 | [second-node](second-node.md) | The Java client turns to a second node when one stalls | |
-| [shared-feeds](shared-feeds.md) | Filtered subscribers share one feed, one index and their snapshots' reads | |
+| [shared-feeds](shared-feeds.md) | Filtered subscribers share one feed, and a crowd of them is paced | |
 | [python-client](python-client.md) | The Python client: its watchdog, and what names a row in its copy | |
+| [lookups-for-all-users](lookups-for-all-users.md) | Why an ordinary user's lookups are slower | |
 
 ## Sources and sinks
 
@@ -217,6 +224,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [sink-targets](sink-targets.md) | Why a sink refuses views, rules and foreign keys with actions | |
 | [debezium-refusals](debezium-refusals.md) | One source and one upstream table, no waiver of a failed check, and a comparison of every value | |
 | [debezium-source-families](debezium-source-families.md) | Debezium's transactions across tables and partitions | |
+| [history](history.md) | A sink that keeps a view's changes in a table | |
 
 ## Speed
 
@@ -238,7 +246,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [lookups](lookups.md) | Reads by key | |
 | [copy-from-bytes](copy-from-bytes.md) | Parsing `COPY` data as bytes | |
 | [store-the-row-fold-later](store-the-row-fold-later.md) | What one shuffle and extremes without values can gain, and why they are not in the product | |
-| [conditions-without-an-index](conditions-without-an-index.md) | Cheaper filters and projections for unlike views. Finished, and not yet in the product | |
+| [conditions-without-an-index](conditions-without-an-index.md) | Cheaper filters and projections for unlike views | |
+| [short-epochs-for-readers](short-epochs-for-readers.md) | Why each query waited 20 ms on an idle cluster | |
+| [what-is-left-of-an-event](what-is-left-of-an-event.md) | A flat profile, and why 1.4 times is missed | |
 
 ## Benchmarks and their runs
 

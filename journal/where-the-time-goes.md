@@ -179,3 +179,52 @@ Is the usual case quick again, now that epochs follow the median machine? And do
 **Why one machine cannot tell.** On its busy cores all spares rest, so nobody can take a log over.
 
 **Smallest cluster.** The same 15 machines of 8 cores, and one for the generator.
+
+## What the 120 showed this time
+
+**Takeover did not hide the faults on real machines, and the third build was the worst yet.** There was one run of each build, with 8 nodes on each machine of 8 cores. The hosts took 8 to 13% of the median machine, and about half of the worst.
+
+```sh
+machine.sh generate run --rate 225000 --writers 120 --batch 50ms --history 0 --cards 1500000 --ramp 60s --warm-up 15s --for 190s --seed 70211 --expect-faults
+```
+
+The faults were fixed before the runs. These are waits until the last subscriber had a write, as p50 and p99 in ms, with the victims' own clients.
+
+| stretch | the release, in the run above | `7ca2e2ec4` | `26df372a1`, with spares that never rest |
+|---|---|---|---|
+| 60 s with no fault of ours | 377, 788 | 553, 1,201 | 640, 2,973 |
+| one machine's nodes stopped for 120 ms of each 200 | 1,092, 12,480 | 803, 1,638 | 1,551, 2,974 |
+| 10 s from a freeze of one machine for 3 s | | 1,424, 6,107 | 5,524, 10,426 |
+| 10 s from the kill of six nodes | 830, 3,711 | 5,133, 10,018 | 3,949, 8,842 |
+| 25 s from their restart | | 1,642, 6,826 | 1,980, 9,574 |
+| revision to result, over the whole run | 438, 6,952 | 574, 4,824 | 551, 4,816 |
+
+Both had right answers and refused nothing, and neither was sustained. The release ran on other machines, with no freeze.
+
+The third run was of `91018aed5`, with seed 70221 and a warm-up of 105 s. Its first try failed while it made the views, since a node was voted out. The hosts took 35 to 60% of four or five machines.
+It stalled for 20 s with no fault of ours. **After the kill it made almost no versions for five minutes,** and refused the load. Versions came again once the rosters had stopped, at the 176th. We ended the run before it had caught up, so its answers were not checked.
+
+| half, 90%, last, with no fault of ours | first run | second | third |
+|---|---|---|---|
+| the close is committed, and the writes are sent | 21, 50, 100 | 22, 40, 60 | 15, 31, 60 |
+| they have arrived | 123, 136, 165 | 78, 87, 101 | 74, 84, 96 |
+| the first exchange has arrived | 193, 218, 296 | 135, 147, 173 | 160, 175, 196 |
+| the second | 257, 278, 392 | 184, 195, 214 | 263, 271, 293 |
+| its changes have reached the subscribers' hosts | 291, 311, 431 | 220, 225, 249 | 315, 325, 353 |
+| ms between epochs | 216 | 207 | 125 |
+| cores for an owner; for any other node | 0.44; 0.37 | 0.46; 0.43 | 0.47; 0.43 |
+| an owner's event loop ran; waited for a core | 14%; 17% | 15%; 20% | 16%; 15% |
+| the median machine was idle | 37% | 29% | 36% |
+
+The limit is still about 40 ms. A typical epoch is now as quick as the release's only when spares run, as in the second column. There the compiler, the worker and the event loop each took 23 or 24% of a node.
+
+## Why
+
+1. **Spares rest just when they are needed.** In the first run 32 to 58 of 80 rested at any time, on the machines that their hosts starved. A shard with no running spare has no takeover, and its owner's death begins a routing term.
+2. **Spares that never rest starve the owners.** That is the second run's p99 with no fault. On these machines three runners do not fit.
+3. **Needless routing terms.** A promoted spare called rounds lost that nobody needed, or that it had yet to compute. Each such call stopped every exchange. [That entry](terms-that-outlive-owners.md) has the fixes.
+4. **Hand-overs fed on themselves.** The third build moved a shard whenever its spare's machine looked better, 75 times in all. A hand-over during a replay began another routing term, and so another replay.
+5. **A chronically late owner is not taken over,** since the trigger adapts to it. One machine had 83% of the first run's tails.
+
+The simulator had none of this. Its machines have CPU to spare, so its spares are always level with their owners. It showed a kill costing 65 ms.
+We were wrong to put a new rule for hand-overs on real machines after only scripted tests. The next step is a simulation in which nodes share starved machines, and only then another run.
