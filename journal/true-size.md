@@ -148,4 +148,18 @@ With no load, the same build took these times, in seconds:
 
 The same folders were started again with empty page caches, by that build with both fixes. The first new version came 40 s after the roster, against a goal of 30: 24 s to open the state, and 15 s to replay five epochs.
 
-The full rate was then offered at once, and **the cold nodes did not keep up**. Versions all but stopped, and owners were marked slow and handed over to replicas that were colder still. They recovered about a minute after the load had ended. There is no profile of those minutes. Three nodes of a smaller model did the same once at 15,000 events/s, and caught up within 40 s at 5,625.
+The full rate was then offered at once, and **the cold nodes did not keep up**. Versions all but stopped, and owners were marked slow and handed over to replicas that were colder still. They recovered about a minute after the load had ended. There is no profile of those minutes. Three nodes of a smaller model also failed to catch up in one of two cold starts at 15,000 events/s. At 5,625 they took 40 s.
+
+## With both fixes
+
+The load was then ramped up over 160 s. This is one run of 285 s with no burst, and its answers were not checked. Nothing was refused while it was measured.
+
+| | took | p99 of results meanwhile | the first run's p99 |
+|---|---|---|---|
+| steady | | 739 ms | 36 s, with a burst |
+| `limit` | 0.6 s | 479 ms | 858 ms |
+| `recent` | 2.1 s | 509 ms | 2.3 s |
+| `whole` | 53 s | 750 ms | 12 s |
+| `slow` | **failed** after 97 s | 2.6 s | 77 s |
+
+`slow` got `57P03` when a spare was voted out. That spare had fallen 38 s behind, and a full collection, which left 77% of its heap in use, stopped it for 1.8 s. We do not know what filled it. Two heaps had also filled while the first run loaded its history.
