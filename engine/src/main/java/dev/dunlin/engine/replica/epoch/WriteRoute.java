@@ -78,6 +78,11 @@ public final class WriteRoute {
   /** A host waits for its guests to hear of a close for this part of an epoch at most. */
   private static final int GUEST_WAITS_IN_EPOCH = 6;
 
+  /** With few shards it waits longer, since one host's count may then decide the majority. */
+  private static final long ALL_SHARDS_WAIT_MILLIS = 100;
+
+  private static final long FEW_SHARDS_WAIT_MILLIS = 25;
+
   /** This node's gateway. */
   public interface Writers {
     /** Takes in the writes that came without waking the event loop. Call just before a take. */
@@ -150,7 +155,10 @@ public final class WriteRoute {
     this.sender = sender;
 
     this.readiness = readiness;
-    guestWaitMillis = Sizing.epochMillis(ring.roster()) / GUEST_WAITS_IN_EPOCH;
+    guestWaitMillis =
+        Math.max(
+            Sizing.epochMillis(ring.roster()) / GUEST_WAITS_IN_EPOCH,
+            Math.min(FEW_SHARDS_WAIT_MILLIS, ALL_SHARDS_WAIT_MILLIS / ring.roster().shards().size()));
   }
 
   /** Earlier epochs may have records of another term, and so of another ring. */
