@@ -24,7 +24,18 @@ Three nodes ran the 3 core queries for 25 s beside three of format 8's release, 
 | 40,000 | format 8 | 26,349 | 108 | 207, 1,493 |
 | 40,000 | log first | 26,733 | 1,182 | 1,242, 1,975 |
 
-At 40,000 both began seconds behind, and only format 8 had caught up by the end. That may be the full cores, or a slower way out of an overload. So the gain on small clusters is not shown.
+At 40,000 both began seconds behind, and only format 8 had caught up by the end. That may be the full cores, or a slower way out of an overload.
+
+Later, five nodes of three cores ran the full set in a sandbox of their own, three times for each of the commits before and after it, with right answers.
+
+| at 150,000 events/s | before | log first |
+|---|---|---|
+| events for a CPU-second | 16,788 to 17,078 | 17,169 to 17,329 |
+| acknowledgment p50, ms | 17 to 20 | 31 to 38 |
+| revision p50, ms | 58 to 99 | 101 to 115 |
+| revision p99, ms | 183 to 376 | 188 to 306 |
+
+So it saves 2%, and not the 10% of the trial. At 480,000 events/s, all three earlier runs refused writes while they were cold. With log first none did, and two sustained the rate. So a slower way out of an overload was not seen again.
 
 ## Choices
 
@@ -46,7 +57,7 @@ Only the first way of each was built.
 
 ## What it costs
 
-- Spares get the rows as an exchange, where they used to read them from their own log. `EpochCostTest` has 76 messages for each node and epoch with spares, where its bound was 65. With a shard on each node it has 51.5, as before.
+- Spares get the rows as an exchange, where they used to read them from their own log. `EpochCostTest` had 76 messages for each node and epoch with spares, where its bound was 65. It has had 51 since spares [send only when their owner is late](terms-that-outlive-owners.md). With a shard on each node it has 51.5, as before.
 - A replay needs rows from every log, which their owners read and send again.
 - A write that its guest's host has logged lands in that epoch, even if the guest is voted out meanwhile.
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * three nodes for a shard, all three relay each message.
  */
 @ParameterizedClass
-@CsvSource({"1, 60", "3, 85"})
+@CsvSource({"1, 60", "3, 65"})
 class EpochCostTest {
   private static final int NODES = Integer.getInteger("nodes", 216);
 

@@ -158,7 +158,8 @@ public final class WriteRoute {
     guestWaitMillis =
         Math.max(
             Sizing.epochMillis(ring.roster()) / GUEST_WAITS_IN_EPOCH,
-            Math.min(FEW_SHARDS_WAIT_MILLIS, ALL_SHARDS_WAIT_MILLIS / ring.roster().shards().size()));
+            Math.min(
+                FEW_SHARDS_WAIT_MILLIS, ALL_SHARDS_WAIT_MILLIS / ring.roster().shards().size()));
   }
 
   /** Earlier epochs may have records of another term, and so of another ring. */
