@@ -39,7 +39,7 @@ A hold used to be renewed by asking for it again. A restarted node would then op
 | **A file's name has the number of the backup that sent it, and a backup reuses only its base's files** | A file that no kept manifest names can never be wanted again, so even a prune that wakes a week late deletes nothing that matters |
 
 An interrupted backup's files are not reused, which the first design would have allowed.
-`PruningTest` lets backups and prunes cut into each other before any request, or die there.
+`PruningTest` lets backups and prunes cut into each other before any request, or die there. It failed when any of three rules was taken out. A fourth, to list again after the claim, needed a scripted case.
 
 ## Measured
 

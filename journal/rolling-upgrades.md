@@ -31,7 +31,7 @@ The roster alone keeps an old process from acting. The mark in the folder is for
 
 ## How it is tested
 
-The simulator has one build, so its two releases differ only in the levels that they claim. It raises the floor from 8 to 9, with the catalog at 9 all along. That tests the roster's part amid faults. The catalog's part needs a tenth level, which only the second build has.
+The simulator has one build, so its two releases differ only in the levels that they claim. It raises the floor from 8 to 9, with the catalog at 9 all along. That tests the roster's part amid faults. The catalog's part needs a tenth level, which only the second build has. With that build's classes on the simulator's class path, seeds 7000 to 7023 each raised the catalog to level 10 amid crashes, partitions, pauses and old disks, and none failed. CI does not repeat that.
 
 That build was to be a patch file. But a patch breaks when a line near it moves, so it is a list of short anchors with their replacements. Only the edited classes are compiled, which takes seconds, and they come first on the class path.
 The changed message is membership's. The engine's messages take the same gate from the roster, but no edit tries one.
