@@ -13,7 +13,12 @@ A tester found that an ordinary user's lookups took longer than an administrator
 | administrator | 9.0 | 33 | 509 |
 | a user with only the view | 13.6 | 83 | 1,343 |
 
-Without credentials, each HTTP request that named an ordinary user asked every shard whether she exists, even if the node knew her. It now asks only about a name that it does not know. **We did not measure again after that,** and it does not explain the tester's gap, which was on lasting connections.
+Without credentials, each HTTP request that named an ordinary user asked every shard whether she exists, even if the node knew her. It now asks only about a name that it does not know. **The gap stayed,** so that was not its main cause. This later run had three nodes of four cores on a quiet machine, at 100,000 payments a second:
+
+| lookups, ms | p50 | p99 | the longest while the model is built |
+|---|---|---|---|
+| administrator | 4.1 | 13.9 | 277 |
+| a user with only the view | 6.0 | 22.0 | 1,095 |
 
 The event loop had few samples in planning the model. The workers had many in evaluating and analysing it, for the build's scan too, and they take no lookup in the middle of that. That is not fixed.
 

@@ -76,11 +76,12 @@ The cores include compiling, which was still falling. So the dashboards' steady 
 ## 40,000, and their crowd
 
 Each protocol had a sixth of the open-file limit, so 20,000 files allowed 16,265 subscribers on five nodes. The three protocols now draw on one half together, and the same limit allows 43,000.
-These runs had five nodes of four cores, alone on 32, at 100,000 payments a second, with phases of 8 s. All 40,000 copies were exact in each, and no write was refused. The third subscribed as a user with only the view.
+These runs had five nodes of four cores, alone on 32, at 100,000 payments a second, with phases of 8 s. All 40,000 copies were exact in each, and no write was refused. The last of each row subscribed as a user with only the view.
 
 | | rule's p99 alone, ms | beside them | while all connect | while 10,000 reconnect |
 |---|---|---|---|---|
 | before the crowd was paced | 42, 38, 44 | 48, 51, 55 | 2,586, 1,892, 7,567 | 1,008, 1,437, 1,600 |
+| with both changes below, and others | 53, 45 | 52, 53 | 1,192, 532 | 155, 131 |
 
 We had blamed the crowd's delay on subscribers that asked for room. A profile showed *reads* doing so. Each login and each `SUBSCRIBE` confirmed the catalog by a question to every shard, and each answer made the node walk all waiting reads, and for each of those all open questions.
 Confirmations are now shared once four are under way, and the count of open questions is kept. With 9,000 on three nodes and four busy cores, that alone took the rule's p99 from 4,546 to 2,350 ms while all connected, and from 2,175 to 705 while they reconnected. That is one run each.

@@ -73,3 +73,4 @@ In `StallCasesTest`, a correction of 300,000 payments lasts 3.3 s, and a write o
 
 On real nodes we did not get a storm that long. `bench/neighbours/storm.py` changed a card with a million payments under nine views, on three nodes and four busy cores, at 15,000 payments a second. It took about 1.5 s, no write was refused, and the subscriber got both changes, with the rule and without.
 **A rule that does not read the join still had a p99 of 549 and 422 ms meanwhile, against 164.** Without the new rule it had 550 and 401, against 178. So the goal of 1.25 times is missed there, and not for want of admission.
+On a quiet machine, with three nodes of four cores at 100,000 payments a second, one such storm took 1.0 s and that p99 was 305 ms, against 59. No write was refused by then. Our time limit cut that run short before the next phase had ended.
