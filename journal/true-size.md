@@ -163,3 +163,10 @@ The load was then ramped up over 160 s. This is one run of 285 s with no burst, 
 | `slow` | **failed** after 97 s | 2.6 s | 77 s |
 
 `slow` got `57P03` when a spare was voted out. That spare had fallen 38 s behind, and a full collection, which left 77% of its heap in use, stopped it for 1.8 s. We do not know what filled it. Two heaps had also filled while the first run loaded its history.
+
+## Builds under load
+
+A last run on the same nodes was to time the builds. It began three minutes after the one above, with a ramp of only 40 s and 40 s of warm-up. **It failed, and timed nothing.**
+The steady load was already up to 15 s late, with refusals, and one owner was marked slow and handed over. During the first build, `filter`, results fell 35 s behind, and after 46 s its statement got "the cluster is not available". So did all later tasks.
+
+We have no profile of it. An owner at this size has so little CPU left that any extra work seems to tip it over, and it comes back slowly. That margin is the next thing to measure.
