@@ -50,6 +50,11 @@ So with the defaults, the goal of 1.5 times the quiet p99 was not shown in any w
 
 The quiet p99 of acknowledgments was 188 ms in format 8, and 281 to 330 now, since a missed count of the majority costs an epoch. Hosts of few shards now wait 25 ms for their guests, where they had waited about 4. One run then had 232.
 
+### On real machines
+
+**Three runs on 120 nodes have not shown the gain.** Their hosts took up to 60% of some machines' time. In the first, spares rested, so a freeze of 3 s cost 7 s. In the other two, owners that had fallen behind or just been replaced [called for new routing terms](terms-that-outlive-owners.md), and a kill cost 9 s and then over 50.
+The third also had 20 s in which versions crawled with no fault, which is not diagnosed. A promoted owner that is far behind says that it is busy, and so slows everybody down, which may be the cause. All three ran before the leader's sync left the quorum.
+
 ## Choices in the engine
 
 **A close record says nothing more than before.** The plan was to log all that a barrier says, so that every runner would send the same. But after log first only the control records must be alike, and they were in the log already.
@@ -117,8 +122,8 @@ A mean fails because a shard that often closes first has many waits of 0. The pr
 `stand_in_check.py` has 286,000 states of an owner that does not know that it was deposed. Each of its four shortcuts breaks an invariant within six steps.
 `TakeoversTest` was seen to fail without the proof of the lead, without either way of appending again, without `Busy`, and without the spares' count.
 
-About 270 simulator seeds with guests passed along the way, from 100,700,000 on, nearly all with wide logs. Seven in eight had `STALL_LEADERS`, most of them beside crashes, partitions, changes of membership or `LOSE_QUORUM`, over seven workloads.
-No seed failed, so only the scripted cases are known to catch a broken rule. Fewer than 40 of them ran after the leader's sync left the quorum.
+About 360 simulator seeds with guests passed along the way, from 100,700,000 on, nearly all with wide logs. Seven in eight had `STALL_LEADERS`, most of them beside crashes, partitions, changes of membership or `LOSE_QUORUM`, over eight workloads.
+No seed failed, so only the scripted cases are known to catch a broken rule. About 110 of them ran after the leader's sync left the quorum.
 
 ## What it costs
 
