@@ -70,6 +70,8 @@ The simulator's numbers did not carry over at first. It had hidden two things:
 - Its bystander does not register the names of its writes. Real keyed writes do, and [that waited for the stalled owner](bugs/keyed-write-waits-for-a-stalled-owner.md).
 - Its spares never lagged when a term began. On 120 real nodes some did, and every later promotion [began a needless routing term](bugs/promotion-begins-a-needless-routing-term.md), of 9 to 12 s.
 
+The next run on 120 had 26 promotions in a row that asked for no term over lost rows. But one killed owner had only resting spares, and [hand-overs then kept its replay from ending](bugs/hand-overs-keep-a-replay-from-ending.md).
+
 `bench/stalls` has not yet shown the goal. Thirteen nodes shared four busy cores, so spares often rested, and a shard with no running spare has nobody to take over.
 Over runs before and after that first fix, the p99 was 205 to 490 ms when quiet, 0.6 to 1.0 s with a killed owner, and 1.2 to 2.0 s with a frozen one.
 

@@ -217,7 +217,14 @@ final class TermRuntime implements LocalShards.Listener {
       spare = null;
       standIn = null;
       inherited = inheritance.deliveries();
-      trees.promoted(localShards.finished(), silentThrough.getAsLong());
+      long finished = localShards.finished();
+      // Its operators send all that they have yet to finish, however old.
+      trees.promoted(
+          finished,
+          route ->
+              Routes.isForShards(route) && route != Routes.WRITES
+                  ? finished
+                  : silentThrough.getAsLong());
       observer.log(
           "it owns shard %d now, and goes on from its spare".formatted(shards.getFirst().number()));
     }

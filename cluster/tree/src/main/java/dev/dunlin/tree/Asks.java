@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /**
  * Mends the trees where shards have spares, so that neither a lost message nor a runner that stops
@@ -70,8 +71,8 @@ final class Asks {
   /** The rounds that have ended here, oldest first. */
   private final Deque<Round> kept = new ArrayDeque<>();
 
-  /** Its shard may never send in an epoch up to this one. */
-  private long silentThrough = Long.MIN_VALUE;
+  /** For each route, the epoch up to which its shard may never send. */
+  private IntToLongFunction silentThrough = _ -> Long.MIN_VALUE;
 
   private long dropAtMillis = Long.MIN_VALUE;
   private boolean isTimerSet;
@@ -100,7 +101,7 @@ final class Asks {
   }
 
   /** This spare has become the owner. It needs no round up to an epoch that it has finished. */
-  void promoted(long finished, long silentThrough) {
+  void promoted(long finished, IntToLongFunction silentThrough) {
     this.silentThrough = silentThrough;
     pending.removeIf(round -> round.epoch() <= finished && !round.asks.isAwaited);
   }
@@ -158,7 +159,7 @@ final class Asks {
   }
 
   private boolean isNeverSent(Round round, Station.Stop stop) {
-    return stop.hop() == 0 && round.epoch() <= silentThrough;
+    return stop.hop() == 0 && round.epoch() <= silentThrough.applyAsLong(round.route());
   }
 
   /** The owner of their source will never send these messages. */

@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -170,9 +171,9 @@ public final class Trees {
    * The last roster has made this spare the owner.
    *
    * @param finished its shard needs no round up to this epoch
-   * @param silentThrough its shard sends in every later epoch
+   * @param silentThrough for each route, an epoch after which its shard sends in every one
    */
-  public void promoted(long finished, long silentThrough) {
+  public void promoted(long finished, IntToLongFunction silentThrough) {
     requireNonNull(asks).promoted(finished, silentThrough);
     hedges.releaseAll();
   }

@@ -8,6 +8,7 @@ import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.NodeProcess;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Four shards on one hop, so that a round which one spare opens is open at every other owner. */
@@ -17,34 +18,82 @@ class NeedlessTermTest {
   private final Console console = Console.withSpares(12, 4, Settings.DEFAULT);
   private final Cluster cluster = console.cluster;
 
-  @Test
-  void aSpareThatLagsThroughANewRoutingTermCostsNoOtherOne() {
-    NodeProcess home = runner(0, 0);
+  private final NodeProcess home = runner(0, 0);
+  private final Bystander bystander;
+
+  NeedlessTermTest() {
     Bystander.DEFINITIONS.forEach(sql -> console.define(home.database(), sql));
-    Bystander bystander = new Bystander(console.scheduler, home.database());
+    bystander = new Bystander(console.scheduler, home.database());
     console.awaitUntil(
         () -> cluster.processes().stream().filter(this::isRunningSpare).count() == 8);
-
-    // The death of an owner whose spares rest begins a routing term.
     List<NodeProcess> resting = List.of(runner(3, 1), runner(3, 2));
     resting.forEach(spare -> spare.machine().setLoad(0.99));
     console.awaitUntil(() -> resting.stream().noneMatch(this::isRunningSpare));
-    // Rounds are forgotten at a checkpoint.
-    home.machine().checkpoints().gate().shut();
-    runner(1, 1).stallWorkers(2 * SECOND);
-    console.scheduler.runFor(SECOND);
-    long first = roster().routing();
-    cluster.stop(runner(3, 0).machine(), Cluster.Ending.KILL);
-    console.awaitUntil(() -> roster().routing() > first);
-    console.scheduler.runFor(2 * SECOND);
+  }
 
-    long second = roster().routing();
-    cluster.stop(runner(2, 0).machine(), Cluster.Ending.KILL);
-    console.scheduler.runFor(3 * SECOND);
-    assertThat(roster().routing()).isEqualTo(second);
+  @AfterEach
+  void allResultsAreRight() {
     bystander.stopWriting();
     console.awaitUntil(bystander::hasAllResults);
     bystander.requireRightResults();
+  }
+
+  @Test
+  void aSpareThatLagsThroughANewRoutingTermCostsNoOtherOne() {
+    holdCheckpoints();
+    runner(1, 1).stallWorkers(2 * SECOND);
+    console.scheduler.runFor(SECOND);
+    long routing = beginRoutingTerm();
+    console.scheduler.runFor(2 * SECOND);
+
+    cluster.stop(runner(2, 0).machine(), Cluster.Ending.KILL);
+    console.scheduler.runFor(3 * SECOND);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
+  void aPromotedSpareStillSendsTheOldEpochsThatItHadYetToRun() {
+    holdCheckpoints();
+    List.of(runner(3, 0), runner(3, 1), runner(3, 2))
+        .forEach(node -> node.stallWorkers(3 * SECOND));
+    console.scheduler.runFor(SECOND / 2);
+    long routing = beginRoutingTerm();
+    console.scheduler.runFor(SECOND / 2);
+
+    List.of(runner(2, 1), runner(2, 2)).forEach(node -> node.stallWorkers(4 * SECOND));
+    cluster.stop(runner(2, 0).machine(), Cluster.Ending.KILL);
+    console.scheduler.runFor(5 * SECOND);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  @Test
+  void aSlowOwnerHandsOverOnlyOnceAnotherHasReplayed() {
+    NodeProcess slow = runner(2, 0);
+    slow.machine().setLoad(0.99);
+    // That is a little less than it takes to be marked.
+    console.scheduler.runFor(11 * SECOND);
+    List.of(runner(3, 1), runner(3, 2)).forEach(node -> node.stallWorkers(7 * SECOND));
+    long routing = beginRoutingTerm();
+
+    console.scheduler.runFor(6 * SECOND);
+    assertThat(runner(2, 0)).isEqualTo(slow);
+    assertThat(roster().shards().get(2).successor()).isPresent();
+    console.awaitUntil(() -> !runner(2, 0).equals(slow));
+    console.scheduler.runFor(SECOND);
+    assertThat(roster().routing()).isEqualTo(routing);
+  }
+
+  /** Rounds are forgotten at a checkpoint, and a replay begins there. */
+  private void holdCheckpoints() {
+    home.machine().checkpoints().gate().shut();
+  }
+
+  /** Kills the owner whose spares rest. */
+  private long beginRoutingTerm() {
+    long before = roster().routing();
+    cluster.stop(runner(3, 0).machine(), Cluster.Ending.KILL);
+    console.awaitUntil(() -> roster().routing() > before);
+    return roster().routing();
   }
 
   private boolean isRunningSpare(NodeProcess process) {

@@ -25,6 +25,9 @@ final class Readiness {
   /** Recent changes grow until each checkpoint, so they must have fitted for longer than that. */
   private static final long ROOMY_MILLIS = 3_000;
 
+  /** A replay may be stuck on the very owner that is to hand over. */
+  private static final long REPLAY_MILLIS_MAX = 120_000;
+
   private OptionalLong askedAtMillis = OptionalLong.empty();
   private long behindAtMillis;
   private long lacksRoomUntilMillis = Long.MIN_VALUE;
@@ -83,6 +86,11 @@ final class Readiness {
     return (isSteady && (nowMillis >= lacksRoomUntilMillis || urgency.isPressing()))
         || (urgency == Urgency.SLOW_OWNER && isLevel)
         || waitedMillis(nowMillis) >= urgency.patienceMillis;
+  }
+
+  /** Whether a move has waited as long as it may for the replay of some shard. */
+  boolean hasOutwaitedReplay(long nowMillis) {
+    return waitedMillis(nowMillis) >= REPLAY_MILLIS_MAX;
   }
 
   private long waitedMillis(long nowMillis) {

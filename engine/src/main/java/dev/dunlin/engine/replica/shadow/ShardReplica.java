@@ -16,6 +16,7 @@ import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.overlay.Ring;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,16 @@ final class ShardReplica {
 
   boolean isReady(Urgency urgency) {
     return readiness.isReady(urgency, nowMillis());
+  }
+
+  /**
+   * Whether some shard may still replay the epochs before a routing term's first live one. Only the
+   * owners that began the term can send those again, so a change of owner would begin it all anew.
+   */
+  boolean awaitsReplay(Optional<Lead> lead) {
+    long finished = isConnected ? localShard.finished() : 0;
+    return lead.filter(word -> Math.max(finished, word.finished()) >= word.firstLive()).isEmpty()
+        && !readiness.hasOutwaitedReplay(nowMillis());
   }
 
   /** Whether the owner is late too, as every shard is while any replays. */

@@ -261,12 +261,19 @@ public final class ShardReplicas {
     return one != null
         && one.replica().isReady(one.urgency())
         && !givesWay(one)
+        && !awaitsReplay(one)
         && (one.urgency().isPressing() || !one.replica().hasWrites() || switchPace.isGapOver());
   }
 
   /** How far its spare was behind the owner at the last tick, if it ran one. Any thread may ask. */
   public OptionalLong spareLagMillis() {
     return spareLagMillis;
+  }
+
+  private boolean awaitsReplay(Running one) {
+    return one.urgency() != Urgency.STOP
+        && one.replica().source.equals(ownSteps)
+        && one.replica().awaitsReplay(spare().flatMap(Spare::lead));
   }
 
   private boolean givesWay(Running one) {
