@@ -51,3 +51,4 @@ So half the wait cost 6 µs an event, if the pace is the whole difference. This 
 - **No CPU is spent on a wait under 35 ms.** At 150,000 events/s the sixth hour closed 55 epochs a second and cost 89 µs an event, for a p50 of about 41 ms where the goal is 50.
   A fixed floor of 40 ms would miss that goal at higher rates, where epochs take longer to finish. So an epoch grows until half of it plus the time to finish is 35 ms, but to twice that time at most, which leaves a light plan at 20 ms.
   The 35 is the goal less about 15 ms in clients and gateways. Its gain was not timed by itself.
+- **Clusters with spares have [another rule](slow-machines.md#the-length-of-an-epoch),** which follows the median machine. Time that a host takes now counts towards a machine's load in both.

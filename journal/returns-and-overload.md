@@ -86,3 +86,44 @@ The noise is larger than any effect. Try it again on a quiet machine with a slow
 | windows that outlast a retention of 60 s | small, 1,000 views, 12,000/s, side by side with `8a6c6b5f`, epochs of 200 ms | 9,833 events a CPU-second against 8,564, and a p99 of 362 ms against 431 |
 
 Joins still read their expiring rows for alerts that show no time. With a query change every 5 s too, an event took 1.11 times the CPU of the second minute, so that was left.
+
+# One node's recent changes stopped every write
+
+A record of clients under faults found writes held for 0.8 and 1.1 s, each time that a returned node got its first shard. It had caught up on four migration replicas at once.
+Those counted towards its limit on recent changes, an eighth of the heap, so its first barrier told every gateway to wait. Survivors of a failover met the same limit, for up to 1.9 s. No log line showed either.
+
+- **Copies no longer count.** No write needs one. A node opens no more of them while they hold half of the limit, and a move that can wait does so until all has fitted for 3 s.
+- **A node that owns more than its even share gets that much more,** up to half as much again. The joint limit on the heap still holds.
+- The node that holds writes back says so in its log.
+
+**A wrong guess** was that making moves wait would be enough. A copy is ready after a second, before it has gathered a checkpoint's worth of changes, so it always seemed to fit.
+In `CopiesMemoryTest` a drain then held writes for 2.2 s in all. Both of its cases now hold none.
+
+# A failover among five nodes
+
+The goal was a latest result within 1 s after a kill and 1.5 s after a pause, at 400,000 events/s. **Both are missed.** These runs had 3,000 views and right answers, on a quiet virtual machine of 32 cores.
+
+```sh
+bench/stalls/stalls.py ./dunlin --nodes 5 --cores 6 --grid-width 32 --epoch-millis 0 --views 3000 --rate 400000 --cards 2000000 \
+  --warm-up 10 --ramp 20 --seconds 18 --heap 12g --generator-heap 12g --seed 7101 --phases hang-owner,kill-owner,return --by-second
+```
+
+| seconds from the fault, one run each | pause | kill, 22 s later | the same with `--checkpoint-millis 600`: pause | kill |
+|---|---|---|---|---|
+| the roster | 0.97 | 0.23 | 1.05 | 0.22 |
+| state open | 1.2 | 0.4 | 1.2 | 0.4 |
+| epochs to replay | 91 | 108 | 88 | 97 |
+| replayed | 1.9 | 2.9 | 1.8 | 2.6 |
+| the latest result of a bystander | 2.3 | 3.0 | 1.9 | 2.5 |
+| the latest of all | 3.8 | 3.6 | 2.7 | 3.1 |
+
+The killed node's return showed as 0.5 and 0.6 s, against 0.1 to 0.3 in other seconds.
+
+| way | outcome |
+|---|---|
+| Closer checkpoints | The replay was hardly shorter. A checkpoint probably takes over a second to complete, and the next waits for that |
+| Quicker detection | Argued. A failover costs over a second after its roster, so voting a node out after less than 0.9 s makes every shorter pause dearer |
+| Warm the standbys sooner | Built. The kill met cold standbys on the node that had just returned, and their replay took 2.2 to 2.5 s where a warm one took 0.7. They began one for each checkpoint, and now double |
+| [Running copies](spares.md#small-clusters-tried-and-not-adopted) | Not tried again. Only they remove the replay, but these nodes already use 3.5 of their 6 cores, and every other result came 30% later with them |
+
+What is left after the replay is the backlog. The writes of the whole outage enter the first few epochs, so the oldest wait for the work of all. Admitting them in smaller epochs is the next thing to try.
