@@ -276,7 +276,10 @@ public final class Engine {
         nowMillis,
         nowMillis - health.awakeMillis(),
         environment.machineLoad().getAsDouble(),
-        localShards.catalogHistory().epochCatalog().catalog().relations().size());
+        localShards.catalogHistory().epochCatalog().catalog().relations().size(),
+        rosterNumber,
+        run != null && run.isOwner() && run.epochs().hasCaughtUp() && localShards.haveSlack(),
+        seat != null && seat.roster.isSlow(seat.self));
   }
 
   private void synced(long millis) {
@@ -486,7 +489,6 @@ public final class Engine {
     if (guest == null && (run == null || !run.isOwner())) {
       hostingSince = next.roster.requests();
     }
-    environment.observer().ownsShards(!next.ring.ownedBy(next.self).isEmpty());
     custody = new Custody(next, log, shardReplicas, membership);
     majority.adopt(next.roster);
     Optional<Spare.Inheritance> inheritance = shardReplicas.adopt(next.ring, next.self);

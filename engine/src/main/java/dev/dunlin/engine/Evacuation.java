@@ -114,16 +114,14 @@ final class Evacuation {
     } else if (starvation == null) {
       starvation = new Starvation(reading.get());
     } else if (starvation.isDue(environment.eventLoop().nowMillis())) {
-      boolean isOwner =
-          seat.roster.shards().stream().anyMatch(shard -> shard.owner().equals(seat.self));
-      boolean isMarked = starvation.judge(reading.get(), isOwner, spares.strains());
+      boolean isMarked = starvation.judge(reading.get(), spares.strains());
       Strain strain = starvation.strain();
       spares.setStrain(strain);
       if (isMarked != isStarved) {
         isStarved = !isStarved;
         announce(
             isStarved
-                ? "this node hands its shard over to a spare with more CPU time: its machine is %d%% busy, and its event loop is late for %d%% of the time"
+                ? "this node asks to hand its shard over to a spare with more CPU time: its machine is %d%% busy, and its event loop is late for %d%% of the time"
                     .formatted(strain.loadPercent(), strain.lostPercent())
                 : "this node may own a shard again");
       }

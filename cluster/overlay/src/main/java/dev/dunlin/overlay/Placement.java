@@ -24,6 +24,9 @@ public final class Placement {
   /** The others must take a slow member's shards, so only one in this many is marked, or one. */
   private static final int MEMBERS_FOR_EACH_SLOW = 8;
 
+  /** Where most members are guests. Each mark there leaves a shard with one spare. */
+  private static final int MEMBERS_FOR_EACH_SLOW_OWNER = 16;
+
   /** A wide log commits on so many keepers, of twice as many less one. */
   public static final int LOG_QUORUM = 4;
 
@@ -219,7 +222,11 @@ public final class Placement {
         .filter(member -> member.slow() || !isOneStopping)
         .filter(member -> facts.slow().getOrDefault(member.id(), member.slow()))
         .sorted(Comparator.comparing(member -> !member.slow()))
-        .limit(Math.max(1, draft.members.size() / MEMBERS_FOR_EACH_SLOW))
+        .limit(
+            Math.max(
+                1,
+                draft.members.size()
+                    / (draft.hasGuests() ? MEMBERS_FOR_EACH_SLOW_OWNER : MEMBERS_FOR_EACH_SLOW)))
         .map(Member::id)
         .collect(Collectors.toSet());
   }

@@ -115,9 +115,6 @@ public record Environment(
     /** The node has been drained or removed, and should stop. Called on the event loop. */
     void removed();
 
-    /** If it owns none, its workers should give way to other nodes'. Called on the event loop. */
-    default void ownsShards(boolean ownsAny) {}
-
     /** The node may store data of this level once this returns. Called on the event loop. */
     default void reached(int level) {}
 

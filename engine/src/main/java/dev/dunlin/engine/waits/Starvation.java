@@ -11,6 +11,9 @@ import java.util.List;
  * <p>The owner compares its {@link Strain} with that of its running spares. So a shortage that all
  * share moves nothing, and a shard moves only to a node that can go on at once. A guest holds up
  * nobody, and is never marked.
+ *
+ * <p>Each move costs rosters and a spare, so moves must be rare. An owner asks only while the
+ * cluster is calm, and soon withdraws a request that no roster has granted.
  */
 public final class Starvation {
   private static final long WINDOW_MILLIS = 1_000;
@@ -18,13 +21,19 @@ public final class Starvation {
   /** The newest window's part in each mean. One long pause is then too little. */
   private static final double NEWEST_WEIGHT = 0.1;
 
-  /** A new node's or owner's event loop is busy until its code is compiled. */
+  /**
+   * After any roster or stall. A new owner's event loop is also busy until its code is compiled.
+   */
   private static final long SETTLING_MILLIS = 20_000;
 
   /** More new ones in a window begin that time again. */
   private static final int FEW_RELATIONS = 5;
 
-  private static final long FIRST_MARK_MILLIS = 120_000;
+  /** What a host takes from a machine changes within tens of seconds. */
+  private static final int CROWDED_WINDOWS_MIN = 20;
+
+  private static final long REQUEST_MILLIS = 5_000;
+  private static final long FIRST_MARK_MILLIS = 300_000;
   private static final int MARK_GROWTH = 4;
   private static final long MARK_MILLIS_MAX = 3_600_000;
 
@@ -34,14 +43,25 @@ public final class Starvation {
    * @param lostMillis by which the event loop's ticks have been overdue, since the process began
    * @param load of the machine, since the last reading
    * @param relationCount while it grows quickly, every event loop is busy with planning
+   * @param roster the number of the newest
+   * @param isLevel whether this node owns a shard, and that has caught up with the epochs
+   * @param isMarked whether the roster calls this node slow
    */
-  public record Reading(long nowMillis, long lostMillis, double load, int relationCount) {}
+  public record Reading(
+      long nowMillis,
+      long lostMillis,
+      double load,
+      int relationCount,
+      long roster,
+      boolean isLevel,
+      boolean isMarked) {}
 
   private Reading last;
   private double lostPart;
   private double load;
   private long settlesSinceMillis;
-  private boolean wasOwner;
+  private int crowdedWindows;
+  private long asksUntilMillis = Long.MIN_VALUE;
   private long markMillis = FIRST_MARK_MILLIS;
   private long markedUntilMillis = Long.MIN_VALUE;
 
@@ -59,24 +79,31 @@ public final class Starvation {
   }
 
   /** Returns whether the node should be marked slow. */
-  public boolean judge(Reading reading, boolean isOwner, List<Strain> ofRunningSpares) {
+  public boolean judge(Reading reading, List<Strain> ofRunningSpares) {
     long now = reading.nowMillis();
-    if ((isOwner && !wasOwner) || reading.relationCount() > last.relationCount() + FEW_RELATIONS) {
-      settlesSinceMillis = last.nowMillis();
+    if (!reading.isLevel()
+        || reading.roster() != last.roster()
+        || reading.relationCount() > last.relationCount() + FEW_RELATIONS) {
+      settlesSinceMillis = Math.max(settlesSinceMillis, last.nowMillis());
     }
-    wasOwner = isOwner;
     double lost = (double) (reading.lostMillis() - last.lostMillis());
     lostPart = mean(lostPart, lost / (double) (now - last.nowMillis()));
     load = mean(load, reading.load());
     last = reading;
-    if (isOwner
-        && now >= markedUntilMillis
-        && now - settlesSinceMillis >= SETTLING_MILLIS
-        && ofRunningSpares.stream().anyMatch(strain()::isFarWorseThan)) {
+    boolean isWorse = ofRunningSpares.stream().anyMatch(strain()::isFarWorseThan);
+    crowdedWindows = isWorse ? crowdedWindows + 1 : 0;
+    if (now < asksUntilMillis && reading.isMarked()) {
+      asksUntilMillis = now;
       markedUntilMillis = now + markMillis;
       markMillis = Math.min(MARK_MILLIS_MAX, MARK_GROWTH * markMillis);
+    } else if (now - settlesSinceMillis >= SETTLING_MILLIS
+        && now >= markedUntilMillis
+        && (crowdedWindows >= CROWDED_WINDOWS_MIN
+            || ofRunningSpares.stream().anyMatch(strain()::isFarLaterThan))) {
+      asksUntilMillis = now + REQUEST_MILLIS;
+      settlesSinceMillis = asksUntilMillis;
     }
-    return now < markedUntilMillis;
+    return now < Math.max(asksUntilMillis, markedUntilMillis);
   }
 
   /** A part that could not be read changes nothing. */

@@ -9,20 +9,23 @@ import org.junit.jupiter.api.Test;
 class StarvationTest {
   private static final Strain WELL = new Strain(60, 2);
 
-  private Starvation.Reading reading = new Starvation.Reading(0, 0, 0, 0);
+  private Starvation.Reading reading = new Starvation.Reading(0, 0, 0, 0, 0, true, false);
   private final Starvation node = new Starvation(reading);
   private List<Strain> spares = List.of(WELL);
   private boolean isOwner = true;
+  private boolean isGranted = true;
+  private boolean isMarked;
+  private long rostersInEachSecond;
   private int newRelationCount;
 
   @Test
   void lastingLatenessMarksItForLongerEachTime() {
     assertThat(run(30, 0, 0.5)).isFalse();
     assertThat(run(8, 600, 0.5)).isTrue();
-    assertThat(run(100, 0, 0.5)).isTrue();
+    assertThat(run(280, 0, 0.5)).isTrue();
     assertThat(run(30, 0, 0.5)).isFalse();
     assertThat(run(8, 600, 0.5)).isTrue();
-    assertThat(run(400, 0, 0.5)).isTrue();
+    assertThat(run(1_000, 0, 0.5)).isTrue();
   }
 
   @Test
@@ -32,7 +35,8 @@ class StarvationTest {
     spares = List.of();
     assertThat(run(10, 30, 0.85)).isFalse();
     spares = List.of(new Strain(80, 2), WELL);
-    assertThat(run(1, 30, 0.85)).isTrue();
+    assertThat(run(15, 30, 0.85)).isFalse();
+    assertThat(run(6, 30, 0.85)).isTrue();
   }
 
   @Test
@@ -51,6 +55,20 @@ class StarvationTest {
   }
 
   @Test
+  void nobodyAsksWhileRostersFollowEachOther() {
+    rostersInEachSecond = 1;
+    assertThat(run(100, 600, 1)).isFalse();
+  }
+
+  /** It would be granted when another mark ends, whatever had become of the spare. */
+  @Test
+  void aRequestThatIsNotGrantedIsWithdrawn() {
+    isGranted = false;
+    assertThat(run(21, 600, 1)).isTrue();
+    assertThat(run(5, 600, 1)).isFalse();
+  }
+
+  @Test
   void aGuestIsNeverMarked() {
     isOwner = false;
     assertThat(run(100, 600, 1)).isFalse();
@@ -58,15 +76,17 @@ class StarvationTest {
 
   /** Returns the verdict after so many seconds, each with these readings. */
   private boolean run(int seconds, long lostMillis, double load) {
-    boolean isMarked = false;
     for (int second = 0; second < seconds; second++) {
       reading =
           new Starvation.Reading(
               reading.nowMillis() + 1_000,
               reading.lostMillis() + lostMillis,
               load,
-              reading.relationCount() + newRelationCount);
-      isMarked = node.judge(reading, isOwner, spares);
+              reading.relationCount() + newRelationCount,
+              reading.roster() + rostersInEachSecond,
+              isOwner,
+              isMarked && isGranted);
+      isMarked = node.judge(reading, spares);
     }
     return isMarked;
   }

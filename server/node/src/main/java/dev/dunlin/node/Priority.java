@@ -13,12 +13,6 @@ enum Priority {
    */
   EPOCHS(3, 4),
 
-  /**
-   * The workers of a node that owns no shard. They queue behind those of the owners on the machine.
-   * Their share is the same, since an unprivileged thread could not get a larger one back.
-   */
-  SPARES(3, 24),
-
   /** Work that only the next checkpoint waits for. It gets half of a worker's share. */
   CHECKPOINTS(6, 8),
 
@@ -34,17 +28,12 @@ enum Priority {
     this.sliceMillis = sliceMillis;
   }
 
-  /** For the calling thread. */
-  void takeOn() {
-    Linux.giveWay(niceness, Duration.ofMillis(sliceMillis));
-  }
-
   /** Makes daemon threads, which are numbered after {@code prefix}. */
   ThreadFactory threads(String prefix) {
     ThreadFactory threads = Thread.ofPlatform().daemon().name(prefix, 0).factory();
     return work ->
         threads.newThread(() -> {
-          takeOn();
+          Linux.giveWay(niceness, Duration.ofMillis(sliceMillis));
           work.run();
         });
   }

@@ -358,7 +358,7 @@ public final class RunningNode implements AutoCloseable {
             () -> system.getProcessCpuTime() / 1_000_000 / options.cores(),
             new MachineLoad(system::getCpuLoad, MachineLoad.LINUX_COUNTERS, eventLoop::nowMillis),
             CollectorPauses::totalMillis,
-            new ToOperator(folder, eventLoop, commentary, workers));
+            new ToOperator(folder, eventLoop, commentary));
     eventLoop.execute(() -> {
       Engine made = new Engine(origin, environment, options.settings());
       engine.complete(made);
@@ -456,10 +456,8 @@ public final class RunningNode implements AutoCloseable {
     private final DataFolder folder;
     private final LoopThread eventLoop;
     private final Commentary commentary;
-    private final Workers workers;
 
-    ToOperator(DataFolder folder, LoopThread eventLoop, Commentary commentary, Workers workers) {
-      this.workers = workers;
+    ToOperator(DataFolder folder, LoopThread eventLoop, Commentary commentary) {
       this.commentary = commentary;
       this.folder = folder;
       this.eventLoop = eventLoop;
@@ -468,11 +466,6 @@ public final class RunningNode implements AutoCloseable {
     @Override
     public void log(String line) {
       LOG.log(Level.INFO, line);
-    }
-
-    @Override
-    public void ownsShards(boolean ownsAny) {
-      workers.setPriority(ownsAny ? Priority.EPOCHS : Priority.SPARES);
     }
 
     @Override

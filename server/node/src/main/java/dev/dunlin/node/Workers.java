@@ -46,7 +46,6 @@ final class Workers implements AutoCloseable {
   private final ExecutorService forChores;
   private final AgeingPool chores;
   private final ExecutorService forQueries;
-  private Priority priority = Priority.EPOCHS;
 
   /** {@code directory} keeps what its next start should know of how it has ended. */
   Workers(int cores, Path directory, RequestMemory requests, Guard guard) {
@@ -117,14 +116,6 @@ final class Workers implements AutoCloseable {
 
   List<Executor> forShards() {
     return forShards.stream().map(guard::over).map(Workers::blaming).toList();
-  }
-
-  /** For the shards' threads, from their next tasks on. One thread calls. */
-  void setPriority(Priority wanted) {
-    if (priority != wanted) {
-      priority = wanted;
-      forShards.forEach(thread -> guard.over(thread).execute(wanted::takeOn));
-    }
   }
 
   Executor forChores() {

@@ -202,9 +202,9 @@ class SparesTest {
   @Test
   void anOwnerOnACrowdedMachineGivesWayToTheSpareThatHasRoom() {
     long routing = roster().routing();
-    owner.machine().setLoad(0.84);
-    standby.machine().setLoad(0.84);
-    assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 35 * SECOND)).isTrue();
+    owner.machine().setLoad(0.95);
+    standby.machine().setLoad(0.85);
+    assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 50 * SECOND)).isTrue();
     console.scheduler.runFor(SECOND);
     assertThat(roster().routing()).isEqualTo(routing);
   }

@@ -13,22 +13,25 @@ import dev.dunlin.core.WireWriter;
 public record Strain(int loadPercent, int lostPercent) {
   public static final Strain NONE = new Strain(0, 0);
 
-  /** The machines that held real clusters up had 80% or more, and the usual one 50 to 65. */
-  private static final int LOAD_PERCENT_MIN = 78;
+  /** On busy hosts many machines pass 78% now and then. See journal/slow-machines.md. */
+  private static final int LOAD_PERCENT_MIN = 82;
 
-  private static final int LOAD_GAP_MIN = 12;
-  private static final int LOST_PERCENT_MIN = 15;
+  private static final int LOAD_GAP_MIN = 20;
+  private static final int LOST_PERCENT_MIN = 25;
 
   /** An owner's event loop has about twice the work of a spare's. */
   private static final int LOST_FACTOR_MIN = 3;
 
   /** Whether a shard would clearly run better on a node with the other. */
   public boolean isFarWorseThan(Strain other) {
-    boolean isCrowded =
-        loadPercent >= LOAD_PERCENT_MIN && loadPercent >= other.loadPercent + LOAD_GAP_MIN;
-    boolean isLate =
-        lostPercent >= LOST_PERCENT_MIN && lostPercent >= LOST_FACTOR_MIN * other.lostPercent;
-    return isLate || (isCrowded && other.lostPercent < LOST_PERCENT_MIN);
+    return isFarLaterThan(other)
+        || (loadPercent >= LOAD_PERCENT_MIN
+            && loadPercent >= other.loadPercent + LOAD_GAP_MIN
+            && other.lostPercent < LOST_PERCENT_MIN);
+  }
+
+  public boolean isFarLaterThan(Strain other) {
+    return lostPercent >= LOST_PERCENT_MIN && lostPercent >= LOST_FACTOR_MIN * other.lostPercent;
   }
 
   public void write(WireWriter out) {
