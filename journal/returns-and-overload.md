@@ -127,3 +127,15 @@ The killed node's return showed as 0.5 and 0.6 s, against 0.1 to 0.3 in other se
 | [Running copies](spares.md#small-clusters-tried-and-not-adopted) | Not tried again. Only they remove the replay, but these nodes already use 3.5 of their 6 cores, and every other result came 30% later with them |
 
 What is left after the replay is the backlog. The writes of the whole outage enter the first few epochs, so the oldest wait for the work of all. Admitting them in smaller epochs is the next thing to try.
+
+## Six faults with 10 million cards
+
+One run of `91018aed` repeated [those that once fell behind for good](failovers-of-format-6.md#one-node-fails). It had the options above, 10 million cards and seed 7103. Three pauses and three kills took turns, at least 22 s apart.
+The host was busy, and kept the machine waiting for 840 CPU-seconds. Answers were right, and nothing was refused.
+
+| | pause | kill | pause | kill | pause | kill |
+|---|---|---|---|---|---|---|
+| latest result, s | 5.3 | 2.5 | 9.4 | 5.0 | 12.8 | 13.6 |
+| under 1 s again after, s | 7 | 2 | 11 | 5 | about 20 | the load ended first |
+
+So it caught up five times, but **each fault cost more than the last of its kind.** We did not look at whether the state's growth, cold standbys or the host was the cause. Warming standbys sooner has no gain that was measured by itself.

@@ -9,12 +9,12 @@
 | Epochs were 324 ms apart, and not 163 | Their length was a multiple of the time to finish, which the slowest machine set. One busy owner also raised the multiple for all |
 | 49 rosters in five minutes | Guests were marked slow with their machine's owners, and each marked witness was replaced |
 | The worst machine was never marked, and its spares never rested | Its three owners split the blame. And the JDK's load leaves stolen time out, so a machine with 10% idle read as 80% busy |
-| Eight nodes were voted out when their marks ended | A marked node had stopped following the catalog. Each planned 3,000 views at once, and its event loop passed for stuck |
+| Eight nodes were voted out when their marks ended | A marked node had stopped following the catalog. Its event loop then stood still for 5 s, probably to plan 3,000 views, and passed for stuck |
 
 ## The length of an epoch
 
 One run had 30 nodes with 10 shards and three hops, ten nodes to each eight cores of a quiet virtual machine, with no TLS. It had 3,000 views and the customer's 5,600 events/s for each shard.
-The settings took turns of 8 s, twice each (`TRYCOMMIT`). Answers were right. Cores leave the compiler out.
+The settings took turns of 8 s, twice each (`bd18d3b9`). Answers were right. Cores leave the compiler out.
 
 | epoch, ms | result p50, ms | p99 | cores for an owner | of that, the event loop | cores for a spare |
 |---|---|---|---|---|---|
@@ -33,22 +33,24 @@ At about 50 µs a frame with TLS, we put an epoch at 28 ms for an owner of 800 a
 | **Grow by 30% a second while the median shard's machine or worker is over 65% busy, and shrink by 10%** | Built. The barrier counts shards on both sides, so it needs no new message |
 
 An owner that is behind still stretches its epochs, but five times later while a spare is ahead of it. And a node closes at once when it hears that another has, where it used to wait for half of the least length.
-SIMGAIN
+Neither of those two was timed by itself.
 
 On real machines the median one was at that limit, and epochs settled at 207 and 216 ms. So there the CPU sets the length, and not the least length.
 
 ## Which nodes are marked slow
 
 Only owners are marked. A marked node stays a guest, so it keeps its clients and its catalog, but it runs no spare. No witness moves for a mark or for a change of owners.
-In the simulator one slow owner costs three rosters. In the next real run, the five minutes before the first fault had 20, against 49. An event loop that plans views may stand still for 35 s, and not 5.
+In the simulator one slow owner costs three rosters. The next real run had 20 rosters before its first node stopped, against 49. An event loop that plans views may stand still for 35 s, and not 5.
 
 | rule for an owner | verdict |
 |---|---|
 | Versions blame its pauses for 30% of the time | The old rule |
 | The same for all its steps, unless most shards are short of CPU | Built first, and **wrong**. In the next real run one machine had 83% of the tails, and each of its owners 3 to 7% of the blame. Two sound machines were marked while the views were made |
-| **Its machine is over 78% busy, or its event loop late for 15% of the time, and a spare that keeps up is far better off** | Built. A shortage that all share moves nothing, and the shard goes to a node that needs no replay |
+| Its machine is over 78% busy, or its event loop late for 15% of the time, and a spare that keeps up is better off | Built next, and **worse**. On busier hosts it made 75 hand-overs and 175 rosters. Some fell into a replay, and after a kill no version finished for over 50 s |
+| **The same at 82% for 20 s, or 25% late, and only after 20 s with no roster** | Built. It has not run on real machines |
 
-The 78% is from that run: the two machines with 94% of the tails were 82 and 85% busy, and the others 52 to 76%.
+We had taken the 78% from one run, in which the two machines with 94% of the tails were 82 and 85% busy, and the others 52 to 76%. In the next, most machines passed it at some time.
+The quota did not help: requests waited behind it, and each mark that ended admitted another, whatever had become of its spare. So a request is now withdrawn after 5 s, one member in 16 may be marked, and a mark lasts five minutes.
 
 ## When spares rest
 
@@ -73,7 +75,25 @@ Five nodes of that second run were profiled in their first minutes of load, with
 
 The event loop's profile is flat: `epoll` has 12% of it, `recv` 8, `send` 6 and TLS about 8. Netty's search for leaked buffers had 2%, and is now off.
 
-COMPILER
+The compilers are the largest part that is no real work, and **we found no way to cut it.** A second run had 30 nodes on 16 cores, at 4,500 events/s a shard, with four turns of 6 s for each priority.
+The first turns, in which code was still cold, are left out of the first table. The thresholds differed between nodes, and are compared on the spares.
+
+| priority | result p50, ms |
+|---|---|
+| as it was, with spares' workers on a time slice of 24 ms | 186, 187, 178 |
+| spares' workers on the owners' 4 ms | 188, 179, 185 |
+| compilers as nice as workers, with the long slice | 192, 181, 177 |
+| compilers as nice as merges | 186, 191, 196 |
+
+So the spares' longer slice was taken out again. An earlier try had given each node a session of its own, which Linux schedules as a group, so its priorities could not have mattered.
+
+| thresholds of the optimising compiler | its CPU, ms a second: first turn, last | all other threads, last turn |
+|---|---|---|
+| the JDK's | 201, 20 | 238 |
+| 5 times as high | 99, 22 | 268 |
+| 20 times | 65, 19 | 305 |
+
+Higher thresholds only put the cost off. The compiler fell under 0.05 cores after about a minute at the full rate, so a short run mostly measures it.
 
 | also tried or argued | outcome |
 |---|---|

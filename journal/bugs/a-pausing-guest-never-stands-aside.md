@@ -12,3 +12,5 @@ Half was tried first. That took over 15 s for a guest that stands still for four
 **Test.** `GuestsTest`.
 
 **Cost.** Eight bytes for each guest and epoch. Such a guest's own clients get `57P03` while it is marked.
+
+**Since then** no epoch waits for a guest, so [a guest is no longer marked](../slow-machines.md#which-nodes-are-marked-slow), and the eight bytes are gone. `GuestsTest` now shows that it stays and costs no roster.
