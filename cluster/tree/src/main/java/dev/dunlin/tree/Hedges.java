@@ -9,7 +9,7 @@ import java.util.function.Consumer;
  * late. While the owner stays late, it does not wait. See journal/terms-that-outlive-owners.md.
  */
 final class Hedges {
-  private final long waitMillis;
+  private long waitMillis;
   private final Trees.Outbox out;
   private final Consumer<Outgoing> release;
 
@@ -26,6 +26,7 @@ final class Hedges {
   }
 
   void hold(Outgoing ready) {
+    waitMillis = dev.dunlin.core.Knobs.V[2] > 0 ? dev.dunlin.core.Knobs.V[2] - 1 : 12;
     if (!isUnsent(ready)) {
       return;
     }

@@ -357,6 +357,7 @@ public final class Trees {
     List<Runnable> sends = new ArrayList<>();
     int radix = grid.radix(stop.hop());
     byte[][] messages = new byte[radix][];
+    List<Runnable> later = new ArrayList<>();
     try (Scatter scatter = Scatter.borrow(radix)) {
       Split split = fittingSplit(outgoing.round.route(), stop, lanes, scatter);
       if (split == null) {
@@ -367,7 +368,7 @@ public final class Trees {
       for (int step = 1; step <= radix; step++) {
         int digit = (station.ownDigit(stop) + step) % radix;
         if (grid.hasTarget(station.across(stop, digit), stop.hop())) {
-          sends.add(packWay(outgoing, digit, split, messages));
+          sends.add(packWay(outgoing, digit, split, messages, later));
         }
       }
     }
@@ -376,17 +377,22 @@ public final class Trees {
         outgoing.keep(messages);
       }
       sends.forEach(Runnable::run);
+      later.forEach(Runnable::run);
     };
   }
 
-  private Runnable packWay(Outgoing outgoing, int digit, Split split, byte[][] messages) {
+  private Runnable packWay(Outgoing outgoing, int digit, Split split, byte[][] messages, List<Runnable> later) {
     Station.Stop stop = outgoing.stop;
     int next = station.across(stop, digit);
     if (!station.hosts(next)) {
       messages[digit] = seal(outgoing, digit, split);
       return () -> {
         out.send(crew.ownerAt(next), messages[digit]);
-        sendToSpares(next, messages[digit]);
+        if (dev.dunlin.core.Knobs.V[1] == 1) {
+          later.add(() -> sendToSpares(next, messages[digit]));
+        } else {
+          sendToSpares(next, messages[digit]);
+        }
       };
     }
     boolean isCopied = asks != null && !crew.isSpare();

@@ -204,7 +204,7 @@ public final class NodeProcess {
       throws IOException {
     List<String> command = new ArrayList<>();
     // Both keep the process id. In a session of its own, a node gets no signal from the terminal.
-    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    command.add("nohup");
     command.add(NodeJvm.executable());
     // The marker comes first, because the system may show only the start of a command line.
     command.add(marker());
@@ -214,6 +214,8 @@ public final class NodeProcess {
     // Heaps start small, and grow and shrink as is usual, so that dozens fit on one machine.
     command.addAll(List.of("-Xms32m", "-XX:GCTimeRatio=12", "-XX:MaxHeapFreeRatio=70"));
     command.addAll(List.of("-XX:G1NewSizePercent=5", "-XX:G1MaxNewSizePercent=60"));
+    int times = new int[] {1, 5, 20}[(advertise.port() / 2) % 3];
+    command.addAll(List.of("-XX:Tier4InvocationThreshold=" + 5000 * times, "-XX:Tier4MinInvocationThreshold=" + 600 * times, "-XX:Tier4CompileThreshold=" + 15000 * times, "-XX:Tier4BackEdgeThreshold=" + 40000 * times));
     command.addAll(settings.javaOptions());
     command.addAll(javaOptions);
     command.addAll(List.of("-cp", classPath(), Main.class.getName(), "node"));

@@ -31,12 +31,12 @@ final class LengthByLoad implements EpochLength {
 
   @Override
   public long leastMillis() {
-    return leastMillis;
+    return 120;
   }
 
   @Override
   public long millis() {
-    return Math.round(millis);
+    return dev.dunlin.core.Knobs.V[0] > 0 ? dev.dunlin.core.Knobs.V[0] : Math.round(millis);
   }
 
   /** A shard has one thread, which may be full while cores are idle. */
