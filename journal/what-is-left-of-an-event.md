@@ -69,6 +69,19 @@ In a like run with all merchants, no method of ours had over 2% by itself. The u
 | G1 refines no cards between pauses (`e973d1c7a`) | 2 to 5% in [earlier runs](collectors-and-longer-epochs.md#the-collector) | Its thread had 0.5 of 33 µs in a small run. In overloaded quiet runs it had more events for a CPU-second in four pairs of five, but those differ too much to give a figure |
 | A cache looks for expired keys once it has grown by half, not by an eighth (`2e95f5098`) | About 3% of `hour-six`, argued | The passes took 2.0 of 42 µs, and now come a quarter as often. It was not timed. In real time idle windows leave the cache long before they expire |
 
+## Against the release, near the highest rate
+
+Quiet runs of `b59813082`, with the seeds 80551 and 80552. The full set had five nodes of three cores, and `--cards 500000 --history 0 --ramp 20s --warm-up 10s --for 18s`.
+Nexmark ran beside it on three nodes of two cores, for 12 s after 16. Both took 400,000 events/s, with right answers.
+
+| | `5a00cb2b` | `b59813082` |
+|---|---|---|
+| full set: events for a CPU-second | 32,825, 36,987, 36,703 | 35,895, 31,495, 35,916 |
+| full set: revision p99, ms | 772, 319, 301 | 360, 496, 425 |
+| q4: events for a CPU-second | 81,508, 62,152, 56,457 | 93,787, 57,320, 59,605 |
+
+**No gain shows, and the median p99 is a third worse.** The ranges overlap, and the cause was not sought. Runs this short include much compiling. The highest rate was not searched for, and Flink was not run.
+
 ## What lost
 
 **Longer epochs while the cores are full** (`6e38fe8f4`, parked). Epochs of 200 ms had once given 18% more events for a CPU-second. So an epoch was let last as long as epochs take to finish, up to 300 ms.
