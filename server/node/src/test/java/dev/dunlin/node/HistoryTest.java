@@ -245,6 +245,7 @@ final class HistoryTest extends CaseTable {
       }
       await(sql, "SELECT count(*) >= 102 FROM h");
       assertThat(rows(sql, "SELECT count(*), (SELECT sum(copies) FROM h_state) FROM h"))
+          .as("%s", rows(sql, "SELECT * FROM h WHERE cause <> 'write' ORDER BY 1, 2"))
           .containsExactly("102|100");
     } finally {
       rivals.forEach(ConnectorHost::close);
