@@ -9,6 +9,11 @@ import dev.dunlin.backup.Place;
 import dev.dunlin.backup.Restore;
 import dev.dunlin.connect.kafka.ConnectorHost;
 import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.engine.api.Database;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -250,6 +255,53 @@ final class HistoryTest extends CaseTable {
     } finally {
       rivals.forEach(ConnectorHost::close);
     }
+  }
+
+  /** The rivals stop after they have found no position and no rows, until another has saved both. */
+  @Test
+  void aFirstSnapshotThatAnotherWriterOvertakesIsNotRecorded() throws Exception {
+    for (int round = 0; round < 8; round++) {
+      CountDownLatch isRecorded = new CountDownLatch(1);
+      List<ConnectorHost> rivals = new ArrayList<>();
+      try (Connection connection = cluster.connect(0);
+          Statement sql = connection.createStatement()) {
+        sql.execute("DROP TABLE IF EXISTS t, h, h_state, g_state CASCADE");
+        for (int node = 0; node < cluster.size(); node++) {
+          Database late = waitingAtRead(4, isRecorded, cluster.database(node));
+          rivals.add(new ConnectorHost(late, new MemoryScratch(() -> false), (_, _) -> {}));
+        }
+        sql.execute(START);
+        isRecorded.countDown();
+        Thread.sleep(300);
+        sql.execute("INSERT INTO t VALUES (2, 20)");
+        await(sql, "SELECT count(*) > 0 FROM h WHERE cause = 'write'");
+        assertThat(rows(sql, "SELECT cause FROM h ORDER BY 1")).containsExactly("snapshot", "write");
+      } finally {
+        isRecorded.countDown();
+        rivals.forEach(ConnectorHost::close);
+      }
+    }
+  }
+
+  /** Only the reads that name the state table count. */
+  private static Database waitingAtRead(int number, CountDownLatch gate, Database database) {
+    AtomicInteger reads = new AtomicInteger();
+    return (Database)
+        Proxy.newProxyInstance(
+            Database.class.getClassLoader(),
+            new Class<?>[] {Database.class},
+            (_, method, arguments) -> {
+              if (method.getName().startsWith("read")
+                  && arguments[0].toString().contains("seen_copies")
+                  && reads.incrementAndGet() == number) {
+                gate.await();
+              }
+              try {
+                return method.invoke(database, arguments);
+              } catch (InvocationTargetException failure) {
+                throw failure.getCause();
+              }
+            });
   }
 
   @Test

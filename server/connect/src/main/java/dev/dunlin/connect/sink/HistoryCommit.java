@@ -77,7 +77,7 @@ final class HistoryCommit implements AutoCloseable {
     transaction = new ConnectorTransaction(host);
   }
 
-  /** The commit fails unless the position is then still the one that is read here. */
+  /** If there is a position, the commit fails unless it is then still the one that is read here. */
   Position takePosition() {
     Entry saved = take(List.of(POSITION)).get(POSITION);
     return saved == null
@@ -132,11 +132,17 @@ final class HistoryCommit implements AutoCloseable {
             .orElse(rows));
   }
 
-  void save(Position next) {
+  void save(Position expected, Position next) {
     Entry position = new Entry(POSITION, Long.toString(next.sink()));
     position.seenVersion = next.version();
     position.seenCopies = next.micros();
     put(List.of(position));
+    if (expected.equals(Position.NONE)) {
+      // Taking a missing row guards nothing, so the put may have read another writer's position.
+      try (HistoryCommit later = new HistoryCommit(host)) {
+        later.expect(expected);
+      }
+    }
     transaction.commit();
   }
 

@@ -110,7 +110,7 @@ public final class HistorySink {
       long lastMicros = changes.finish(first, snapshotCause);
       HistoryCommit.Position next =
           new HistoryCommit.Position(host.connector().id(), feed.version(), lastMicros);
-      commit.save(next);
+      commit.save(position, next);
       position = next;
     }
     if (hasGap) {
