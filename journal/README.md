@@ -193,6 +193,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [contained-exceptions](contained-exceptions.md) | Which internal errors suspend a view or refuse a definition, and which stop a node | |
 | [true-costs](true-costs.md) | Each view pays for its own functions | |
 | [shares](shares.md) | A view that is over its owner's share stops before payments do | |
+| [slow-machines](slow-machines.md) | The length of epochs with spares, which nodes are marked slow, and when spares rest | |
 
 ## Clients and access
 
