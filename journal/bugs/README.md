@@ -16,10 +16,10 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 
 | area | missed case | order | stale state | bound | meaning | identity | wait | report | test |
 |---|---|---|---|---|---|---|---|---|---|
-| [Membership and failover](#membership-and-failover) | 12 | 3 | 3 |  |  | 1 | 4 | 4 |  |
+| [Membership and failover](#membership-and-failover) | 12 | 5 | 4 |  |  | 1 | 6 | 4 |  |
 | [Disks](#disks) | 6 |  | 1 | 17 | 2 |  | 9 |  |  |
-| [Memory and CPU](#memory-and-cpu) |  |  |  | 43 |  |  | 2 | 1 |  |
-| [Writes and transactions](#writes-and-transactions) | 9 | 40 | 10 | 3 | 1 | 5 | 6 | 4 |  |
+| [Memory and CPU](#memory-and-cpu) |  |  |  | 45 |  |  | 2 | 1 |  |
+| [Writes and transactions](#writes-and-transactions) | 9 | 40 | 10 | 3 | 1 | 5 | 7 | 4 |  |
 | [Repeats of writes](#repeats-of-writes) | 5 | 7 | 18 | 1 |  | 4 |  | 5 |  |
 | [Queries](#queries) | 10 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
@@ -30,8 +30,8 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 | [Kafka sources](#kafka-sources) | 18 | 13 | 5 | 4 | 7 | 6 | 2 | 3 |  |
 | [Debezium](#debezium) | 8 | 15 | 7 | 1 | 10 | 9 | 6 | 1 |  |
 | [Following PostgreSQL](#following-postgresql) | 6 | 7 |  | 3 |  | 2 | 5 |  |  |
-| [Sinks](#sinks) | 23 | 5 | 9 | 4 | 6 | 9 | 7 | 5 |  |
-| [Backups and dumps](#backups-and-dumps) | 6 | 1 | 10 | 1 | 3 | 5 | 1 |  |  |
+| [Sinks](#sinks) | 23 | 6 | 9 | 4 | 6 | 9 | 7 | 5 |  |
+| [Backups and dumps](#backups-and-dumps) | 6 | 1 | 10 | 1 | 3 | 5 | 1 | 1 |  |
 | [Upgrades](#upgrades) | 12 | 1 | 12 | 4 | 5 | 1 | 1 |  |  |
 | [Tests](#tests) |  | 1 |  |  |  |  |  |  | 8 |
 
@@ -55,14 +55,17 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 **Order**
 
 - [Drains are taken that can never end](drains-hang.md)
+- [A host stopped when a roster removed its guest](host-writes-to-a-removed-guest.md)
 - [A copy of a shard stopped its node if the next checkpoint came first](late-copy-stops-its-node.md)
 - [`remove-node` acts as if forced, or long after it failed](remove-node-acts-as-if-forced.md)
+- [A spare was promoted ahead of its own log](spare-is-promoted-ahead-of-its-log.md)
 
 **Stale state**
 
 - [A returning guest misses a definition](a-returning-guest-misses-a-definition.md)
 - [A node that is cut off gives old definitions as current, and rows after a revoke](cut-off-node-gives-old-definitions.md)
 - [Old or empty folders bring back an old roster](old-folders-bring-back-an-old-roster.md)
+- [A promotion began a routing term for a round that nobody needed](promotion-begins-a-needless-routing-term.md)
 
 **Identity**
 
@@ -73,7 +76,9 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A dead member that holds nothing blocks a restart](a-dead-member-blocks-a-restart.md)
 - [The cluster falls behind after five kills](falls-behind-after-five-kills.md)
 - [A new cluster never starts](founding-names-a-minority.md)
+- [Hand-overs kept a replay from ending](hand-overs-keep-a-replay-from-ending.md)
 - [A stuck disk or link stops all writes, and nobody is voted out](stuck-disks-and-links-stop-all-writes.md)
+- [Two owners that froze together held a round up](two-frozen-owners-hold-a-round.md)
 
 **Report**
 
@@ -144,6 +149,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A `SELECT` of one row stops two nodes](copies-of-one-value-stop-nodes.md)
 - [A crowd of requests of under 1 MiB each stops a node](crowd-of-small-requests-stops-a-node.md)
 - [Idle clients use up a node's open files](idle-clients-use-up-open-files.md)
+- [Index pages push the operators out of the cache](index-pages-starve-operators.md)
 - [Several `INSERT`s at once with huge defaults can fill the heap](inserts-with-huge-defaults-fill-the-heap.md)
 - [One JSON value stops a node](json-value-stops-a-node.md)
 - [A large `INSERT ... SELECT` ran its node out of heap](large-insert-from-a-query-stops-its-node.md)
@@ -154,6 +160,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A long default makes a short `INSERT` stop its node](long-default-stops-the-node-of-an-insert.md)
 - [A dozen views with long `IN` lists stop every node](long-lists-stop-every-node.md)
 - [A long read stops all writes](long-read-stops-all-writes.md)
+- [A long scan takes half of a small node's core](long-scan-halves-the-core.md)
 - [A text within the limits stops a small node](long-text-stops-a-small-node.md)
 - [Planning a long view holds up all clients](long-view-holds-up-others.md)
 - [Reads that were planned together filled their node's heap](lookups-planned-together-fill-the-heap.md)
@@ -284,6 +291,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A `COMMIT` behind an open transaction ignored `statement_timeout`](commit-ignores-its-timeout.md)
 - [A lone `UPDATE` with a costly `RETURNING` gets `40001`](costly-returning-loses-a-busy-row.md)
 - [A lone `UPDATE` with a subquery gives up on a busy row](guarded-update-gives-up.md)
+- [Keyed writes waited for a stalled owner, in spite of takeover](keyed-write-waits-for-a-stalled-owner.md)
 - [With one slow disk, a large commit never ends](large-commit-never-ends-on-a-slow-disk.md)
 - [A cut-off client's old write landed after 54 s](unacknowledged-answer-keeps-a-cut-off-client.md)
 - [A write gets no answer while rosters keep changing](write-gets-no-answer-through-new-rosters.md)
@@ -1034,6 +1042,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A sink's refill loses rows of a table that refers to itself](refill-loses-rows-that-refer-to-their-table.md)
 - [A refill missed a row that another transaction had just updated](refill-misses-a-row-that-moved.md)
 - [A `CREATE SINK` that was rolled back stopped another sink](rolled-back-sink-stops-another.md)
+- [Two writers recorded a history's first snapshot twice](two-writers-record-the-first-snapshot-twice.md)
 
 **Stale state**
 
@@ -1142,6 +1151,10 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 **Wait**
 
 - [A large cluster's backup ended at a short fault of S3](backup-ends-at-a-short-fault-of-s3.md)
+
+**Report**
+
+- [A restore said that a paused sink goes on](restore-says-a-sink-goes-on.md)
 
 ## Upgrades
 

@@ -160,7 +160,8 @@ final class ShardModel {
           int quorum = shard.witnesses().quorum();
           return quorum == 0
               ? shard.group().stream().allMatch(hasSynced)
-              : shard.keepers().stream().filter(hasSynced).count() >= quorum && shard.group().stream().anyMatch(hasSynced);
+              : shard.keepers().stream().filter(hasSynced).count() >= quorum
+                  && shard.group().stream().anyMatch(hasSynced);
         });
   }
 

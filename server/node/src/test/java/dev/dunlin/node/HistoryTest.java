@@ -12,8 +12,6 @@ import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.api.Database;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -257,7 +257,9 @@ final class HistoryTest extends CaseTable {
     }
   }
 
-  /** The rivals stop after they have found no position and no rows, until another has saved both. */
+  /**
+   * The rivals stop after they have found no position and no rows, until another has saved both.
+   */
   @Test
   void aFirstSnapshotThatAnotherWriterOvertakesIsNotRecorded() throws Exception {
     for (int round = 0; round < 8; round++) {
@@ -275,7 +277,8 @@ final class HistoryTest extends CaseTable {
         Thread.sleep(300);
         sql.execute("INSERT INTO t VALUES (2, 20)");
         await(sql, "SELECT count(*) > 0 FROM h WHERE cause = 'write'");
-        assertThat(rows(sql, "SELECT cause FROM h ORDER BY 1")).containsExactly("snapshot", "write");
+        assertThat(rows(sql, "SELECT cause FROM h ORDER BY 1"))
+            .containsExactly("snapshot", "write");
       } finally {
         isRecorded.countDown();
         rivals.forEach(ConnectorHost::close);

@@ -512,8 +512,9 @@ public final class NodeProcess {
     public void log(String line) {
       scheduler.note(() -> "  " + machine + ": " + line);
       logLines.add(line);
-      if (line.equals(Engine.DROPS_ITS_WORK) || (line.startsWith(Engine.ASKS_FOR_ROUTING)
- && !cluster.rosters().newest().routingTerms().formerOwners().isEmpty())) {
+      if (line.equals(Engine.DROPS_ITS_WORK)
+          || (line.startsWith(Engine.ASKS_FOR_ROUTING)
+              && !cluster.rosters().newest().routingTerms().formerOwners().isEmpty())) {
         noteLoss(machine);
       } else if (line.startsWith("shard ")) {
         progress().keySet().stream()
