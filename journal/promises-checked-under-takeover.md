@@ -38,8 +38,9 @@ Beside them run replaces, a history, a reader on each node and seven subscribers
 | counts †, slow leaders | `5984e3733` | 9009 | 3,959 writes, 1,780 reads | 7 | 288 | held |
 | promises, upgraded from 0.8 under load | `5984e3733` | 9010 | 3,460 writes, 1,083 reads | 5 | 71 | all held but B8 |
 | `dunlin chaos` | `c9344fc5e` | 9014 | 169,098 saved rows, 30,457 results | 8 | 72 | passed |
+| promises †, with 40 large views built in slices | `2b21f03b6` | 9015 | 2,576 writes, 1,195 reads | 3 | 709 | all held but B8 |
 
-B8 was missed with p99s of 37 and 6.8 s. The first came from writes of the five seconds before the first fault, which showed only after it. The second was not looked into.
+B8 was missed with p99s of 37, 6.8 and 10.1 s. The first came from writes of the five seconds before the first fault, which showed only after it. The others were not looked into.
 
 The counts checker was wrong twice, and those records were judged again. It took `last_version` for a read's version, and it began to write before its subscribers had their snapshots.
 
