@@ -70,8 +70,11 @@ class NeedlessTermTest {
   void aSlowOwnerHandsOverOnlyOnceAnotherHasReplayed() {
     NodeProcess slow = runner(2, 0);
     slow.machine().setLoad(0.99);
-    // That is a little less than it takes to be marked.
-    console.scheduler.runFor(11 * SECOND);
+    assertThat(console.scheduler.runUntil(() -> asksToHandOver(slow), 60 * SECOND)).isTrue();
+    // Its spares would otherwise take the shard before the routing term has begun.
+    List<NodeProcess> spares = List.of(runner(2, 1), runner(2, 2));
+    spares.forEach(node -> node.hold(_ -> true));
+    console.scheduler.after(SECOND, () -> spares.forEach(node -> node.hold(_ -> false)));
     List.of(runner(3, 1), runner(3, 2)).forEach(node -> node.stallWorkers(7 * SECOND));
     long routing = beginRoutingTerm();
 
@@ -94,6 +97,10 @@ class NeedlessTermTest {
     cluster.stop(runner(3, 0).machine(), Cluster.Ending.KILL);
     console.awaitUntil(() -> roster().routing() > before);
     return roster().routing();
+  }
+
+  private static boolean asksToHandOver(NodeProcess owner) {
+    return owner.logLines().stream().anyMatch(line -> line.contains("asks to hand its shard over"));
   }
 
   private boolean isRunningSpare(NodeProcess process) {
