@@ -155,6 +155,11 @@ final class PendingWrite {
   private @Nullable SqlException rejection;
   private long wonEpoch;
 
+  /**
+   * From then on it has no new trial, which would leave out the rows of the shard that answered.
+   */
+  private boolean isRefusalAnswered;
+
   /** Even one that changed no row may be the whole of a write that listed its keys. */
   private boolean hasRecalledPiece;
 
@@ -422,8 +427,14 @@ final class PendingWrite {
   boolean restsOnTrial() {
     return phase == Phase.TRYING
         || phase == Phase.COMMITTING
-        || (phase == Phase.REFUSING && open.size() == unsettled.size())
+        || (phase == Phase.REFUSING && !isRefusalAnswered)
         || (phase == Phase.SAVING && needsTrial && !hasSavedRows() && rejection == null);
+  }
+
+  /** The present phase has finished a shard write. */
+  void close(ShardWrite shardWrite) {
+    open.remove(shardWrite);
+    isRefusalAnswered |= phase == Phase.REFUSING;
   }
 
   void applied(ShardWrite shardWrite, Outcome.Applied applied) {

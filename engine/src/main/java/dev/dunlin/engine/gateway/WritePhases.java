@@ -336,7 +336,7 @@ final class WritePhases {
   }
 
   private void close(PendingWrite write, ShardWrite shardWrite) {
-    write.open.remove(shardWrite);
+    write.close(shardWrite);
     if (write.open.isEmpty()) {
       endPhase(write);
     }

@@ -68,6 +68,17 @@ class RetrialTest {
     assertRefused();
   }
 
+  @Test
+  void aLoggedRejectionStandsThoughTheRestIsSentAgainTwice() {
+    answerTrials(DUPLICATE);
+    log(sent.remove());
+    gateway.changeRoster();
+    gateway.changeRoster();
+    answerTrials(PASSED);
+    logAll();
+    assertRefused();
+  }
+
   private void assertRefused() {
     assertThat(((SqlException) result.exceptionNow()).state()).isEqualTo(SqlState.UNIQUE_VIOLATION);
     assertThat(savedPieces).isZero();
