@@ -312,3 +312,4 @@ The last column says what of an entry has been replaced, and where to read on.
 | [promises-checked-for-format-9](promises-checked-for-format-9.md) | The promises under faults aimed at witnesses, spares and late guests | |
 | [changed-tests-of-the-first-stages](changed-tests-of-the-first-stages.md) | Which tests and promises became looser with spares, wide logs and late guests | |
 | [promises-checked-under-takeover](promises-checked-under-takeover.md) | The promises on real nodes while leaders are paused | |
+| [changed-tests-of-takeover](changed-tests-of-takeover.md) | Which tests became looser with log first and takeover | |

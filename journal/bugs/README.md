@@ -19,7 +19,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 | [Membership and failover](#membership-and-failover) | 12 | 5 | 4 |  |  | 1 | 6 | 4 |  |
 | [Disks](#disks) | 6 |  | 1 | 17 | 2 |  | 9 |  |  |
 | [Memory and CPU](#memory-and-cpu) |  |  |  | 45 |  |  | 2 | 1 |  |
-| [Writes and transactions](#writes-and-transactions) | 9 | 40 | 10 | 3 | 1 | 5 | 7 | 4 |  |
+| [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 4 |  |
 | [Repeats of writes](#repeats-of-writes) | 5 | 7 | 18 | 1 |  | 4 |  | 5 |  |
 | [Queries](#queries) | 10 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
@@ -262,6 +262,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [An `INSERT` stays half saved if its client leaves during a failover](insert-stays-half-saved-after-its-client-left.md)
 - [A grant elsewhere made a transaction's own view "dropped"](own-view-is-called-dropped.md)
 - [`SET default_transaction_read_only` acts on the open transaction](read-only-default-acts-at-once.md)
+- [A write that was being refused is saved in part](refused-write-is-saved-in-part.md)
 - [`RESTART WITH` skipped the numbers of a restart that was rolled back](restart-skips-undone-numbers.md)
 - [A `SET` stayed when the statements that it came with failed](set-outlives-its-failed-request.md)
 - [A transaction saves what it made from a revision that is deleted](transaction-sees-deleted-revision.md)
