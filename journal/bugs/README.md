@@ -20,7 +20,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 | [Disks](#disks) | 6 |  | 1 | 17 | 2 |  | 9 |  |  |
 | [Memory and CPU](#memory-and-cpu) |  |  |  | 45 |  |  | 2 | 1 |  |
 | [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 4 |  |
-| [Repeats of writes](#repeats-of-writes) | 5 | 7 | 18 | 1 |  | 4 |  | 5 |  |
+| [Repeats of writes](#repeats-of-writes) | 5 | 7 | 18 | 1 |  | 4 |  | 6 |  |
 | [Queries](#queries) | 10 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
 | [Retention and time](#retention-and-time) | 11 | 13 | 1 | 3 | 6 |  | 1 |  |  |
@@ -359,6 +359,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 **Report**
 
 - [On full disks, each retry of a named write is called unknown](full-disks-call-a-refusal-unknown.md)
+- [A late refusal says that a saved write has failed](late-refusal-hides-a-saved-copy.md)
 - [The repeat of a saved write is told that nothing was saved](repeat-is-told-that-nothing-was-saved.md)
 - [The repeat of a saved write was told that nothing was saved](repeat-told-that-nothing-was-saved.md)
 - [A saved COPY was told of a conflict](saved-copy-is-told-of-a-conflict.md)
