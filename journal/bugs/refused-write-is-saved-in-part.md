@@ -12,3 +12,5 @@ Takeovers, the first suspect, were not at fault: the runners applied the same wi
 **Fix.** `PendingWrite` remembers that a shard has answered its refusal, and has no new trial after that.
 
 **Test.** `RetrialTest.aLoggedRejectionStandsThoughTheRestIsSentAgainTwice`. The seed also passes at `5984e3733` with this fix alone.
+
+**A new trial while it is saved** can also have fewer shards, and is safe. It leaves out only shards on which a search has logged that it changed no row. A write that must be whole gets there only as the repeat of a saved one, and a commit's writes are no searches. `SearchRetrialTest` scripts such trials.

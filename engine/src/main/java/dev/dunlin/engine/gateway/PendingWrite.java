@@ -160,6 +160,9 @@ final class PendingWrite {
    */
   private boolean isRefusalAnswered;
 
+  /** Whether a refusal has come after another copy, which may have saved rows that none told of. */
+  private boolean isRefusalTooLate;
+
   /** Even one that changed no row may be the whole of a write that listed its keys. */
   private boolean hasRecalledPiece;
 
@@ -440,6 +443,9 @@ final class PendingWrite {
   void applied(ShardWrite shardWrite, Outcome.Applied applied) {
     requireNonNull(tallies.get(shardWrite.write.id())).applied(shardWrite, applied);
     applied.stage().ifPresent(stagesMet::add);
+    // A refusal hears only of a shard's first piece, and of a staged one only once it is committed.
+    isRefusalTooLate |=
+        phase == Phase.REFUSING && (applied.to() != Command.Write.END || kind.stage().isPresent());
     // A list of keys does not tell which of them each of several pieces had.
     boolean lacksCount =
         shardWrite.write.recallsListed()
@@ -497,6 +503,7 @@ final class PendingWrite {
     } else {
       boolean isInDoubt =
           (hasSavedRows() && kind.stage().isEmpty())
+              || isRefusalTooLate
               || (hasRecalledPiece && error.state().equals(SqlState.INVALID_PARAMETER))
               || (mayBeUnheard && DOUBTS.contains(error.state()));
       result.completeExceptionally(isInDoubt ? Violations.inPart(error) : error);
