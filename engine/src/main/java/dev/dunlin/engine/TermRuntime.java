@@ -226,7 +226,14 @@ final class TermRuntime implements LocalShards.Listener {
                   ? finished
                   : silentThrough.getAsLong());
       observer.log(
-          "it owns shard %d now, and goes on from its spare".formatted(shards.getFirst().number()));
+          "it owns shard %d now, and goes on from its spare, with %d epochs unfinished"
+              .formatted(
+                  shards.getFirst().number(),
+                  localShards.catalogHistory().current() - 1 - finished));
+    } else {
+      observer.log(
+          "its spare has finished epoch %d of %d, and cannot go on as the owner"
+              .formatted(localShards.finished(), localShards.catalogHistory().current() - 1));
     }
     return silentThrough.isPresent();
   }

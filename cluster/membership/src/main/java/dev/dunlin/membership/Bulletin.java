@@ -3,6 +3,7 @@ package dev.dunlin.membership;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,23 @@ final class Bulletin {
     if (changes.size() > CHANGES_SHOWN) {
       line.add("and " + (changes.size() - CHANGES_SHOWN) + " more");
     }
+    if (before != null
+        && before.roster.hasGuests()
+        && before.roster.number() + 1 == roster.number()) {
+      termsSince(before.roster, roster).ifPresent(line::add);
+    }
     return line.toString();
+  }
+
+  /** Where there are spares, a routing term is rare and holds up every result. */
+  private static Optional<String> termsSince(Roster before, Roster after) {
+    if (after.routing() > before.routing()) {
+      return Optional.of(
+          "all shards send again, because "
+              + Terms.whyRoutingEnds(before, after, List.of())
+                  .orElse("an owner has asked for that"));
+    }
+    return Optional.of("requests are sent again").filter(_ -> after.requests() > before.requests());
   }
 
   private static List<String> changes(View before, View after) {

@@ -35,39 +35,20 @@ public final class Terms {
 
   /** The roster {@code after}, with a new term for all that it changes or that lost a message. */
   public static Roster assign(Roster before, Roster after, Collection<Loss> losses) {
-    Map<ShardId, Shard> earlier =
-        before.shards().stream().collect(Collectors.toMap(Shard::id, Function.identity()));
-    Set<NodeId> owners = ownersOf(after);
-    List<Loss> ownersLosses = losses.stream().filter(loss -> loss.isAmong(owners)).toList();
-    boolean keepsLogs = before.histories().equals(after.histories());
-    boolean keepsRequests = ownersLosses.isEmpty();
-    boolean keepsRouting =
-        keepsLogs
-            && before.isActive()
-            && after.isActive()
-            && before.hasGuests() == after.hasGuests()
-            && (after.hasGuests() || before.places().equals(after.places()))
-            && ownersLosses.stream().noneMatch(loss -> endsRouting(loss, after));
-
+    Map<ShardId, Shard> earlier = shardsById(before);
     List<Shard> shards = new ArrayList<>();
+    Set<NodeId> owners = ownersOf(after);
+    boolean keepsRequests = losses.stream().noneMatch(loss -> loss.isAmong(owners));
     for (Shard shard : after.shards()) {
       Shard old = earlier.get(shard.id());
-      if (old != null && keepsLogs && keepsTerm(before, old, after, shard, losses)) {
-        shards.add(shard.inTerm(old.term()));
-      } else {
-        shards.add(shard.inTerm(after.number()));
-        boolean keepsOwner = old != null && old.owner().equals(shard.owner());
-        keepsRequests &= keepsOwner;
-        // An owner that is not complete may yet find a better log than the one that it has run.
-        keepsRouting &=
-            old != null
-                && (keepsOwner || keepsPlace(before, old, after, shard))
-                && old.complete().contains(old.owner())
-                && old.complete().contains(shard.owner())
-                && shard.complete().contains(shard.owner());
-      }
+      shards.add(
+          shard.inTerm(
+              old != null && keepsTerm(before, old, after, shard, losses)
+                  ? old.term()
+                  : after.number()));
+      keepsRequests &= old != null && old.owner().equals(shard.owner());
     }
-    if (keepsRouting) {
+    if (whyRoutingEnds(before, after, losses).isEmpty()) {
       Routing routing = before.routingTerms();
       List<NodeId> replaced =
           ownersOf(before).stream().filter(node -> !owners.contains(node)).sorted().toList();
@@ -79,6 +60,46 @@ public final class Terms {
     shards.replaceAll(
         shard -> shard.witnesses().quorum() > 0 ? shard.inTerm(after.number()) : shard);
     return after.with(List.copyOf(shards), Routing.begunBy(after));
+  }
+
+  /** Why the exchanges cannot go on from one roster to the next, in words for the log. */
+  public static Optional<String> whyRoutingEnds(
+      Roster before, Roster after, Collection<Loss> losses) {
+    if (!before.histories().equals(after.histories())) {
+      return Optional.of("a holder was given up");
+    } else if (!before.isActive() || !after.isActive()) {
+      return Optional.of("some shard lacks replicas, or has lacked them");
+    } else if (before.hasGuests() != after.hasGuests()
+        || !(after.hasGuests() || before.places().equals(after.places()))) {
+      return Optional.of("the grid has changed");
+    }
+    Map<ShardId, Shard> earlier = shardsById(before);
+    for (Shard shard : after.shards()) {
+      Shard old = earlier.get(shard.id());
+      if (old == null) {
+        return Optional.of("a shard has split");
+      } else if (keepsTerm(before, old, after, shard, losses)) {
+        continue;
+      }
+      // An owner that is not complete may yet find a better log than the one that it has run.
+      if (!old.complete().containsAll(List.of(old.owner(), shard.owner()))
+          || !shard.complete().contains(shard.owner())) {
+        return Optional.of("an owner of shard %d was not complete".formatted(shard.id().number()));
+      } else if (!old.owner().equals(shard.owner()) && !keepsPlace(before, old, after, shard)) {
+        return Optional.of(
+            "shard %d goes to a node that was no spare at its place"
+                .formatted(shard.id().number()));
+      }
+    }
+    Set<NodeId> owners = ownersOf(after);
+    return losses.stream()
+        .filter(loss -> loss.isAmong(owners) && endsRouting(loss, after))
+        .findAny()
+        .map(loss -> "node %d may have lost messages".formatted(loss.one().number()));
+  }
+
+  private static Map<ShardId, Shard> shardsById(Roster roster) {
+    return roster.shards().stream().collect(Collectors.toMap(Shard::id, Function.identity()));
   }
 
   /** Only runners that have spares keep what they have sent. A node may have lost that too. */
@@ -119,7 +140,8 @@ public final class Terms {
     // The last replica to become complete had opened this term, so nobody waits for the formers.
     boolean dropsFormers =
         shard.formers().isEmpty() && shard.complete().size() == Founding.GROUP_SIZE;
-    return old.active()
+    return before.histories().equals(after.histories())
+        && old.active()
         && shard.active()
         && old.hasKeepersOf(shard)
         && (dropsFormers || old.formers().equals(shard.formers()))

@@ -11,6 +11,7 @@ import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -58,6 +59,19 @@ final class Feed {
 
   boolean isFlowing() {
     return flowing;
+  }
+
+  /** What keeps a subscriber from a version that this node has finished a while ago. */
+  Optional<FeedDelays.Cause> delay(long longFinished) {
+    if (hasEnded()) {
+      return Optional.empty();
+    } else if (!flowing) {
+      return Optional.of(FeedDelays.Cause.WISH);
+    } else if (version < longFinished || !early.isEmpty()) {
+      return Optional.of(FeedDelays.Cause.GAP);
+    }
+    return Optional.of(FeedDelays.Cause.FETCH)
+        .filter(_ -> subscribers.stream().anyMatch(Subscriber::isCatchingUp));
   }
 
   Set<Integer> routes() {

@@ -15,6 +15,7 @@ import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class Feeds {
   /** How long after an interruption the versions that are sent again may take. */
   private static final long RESEND_WAIT_MILLIS = 1_000;
+
+  /** A feed may come so many epochs after this node has finished its version. */
+  private static final long FEED_LAG_EPOCHS = 2;
 
   /** By then a full disk has let go of a dropped relation's changes, and that is saved. */
   private static final long DROP_MILLIS = 60_000;
@@ -56,10 +61,12 @@ final class Feeds {
   private long unsureThrough;
 
   private long resumedAtMillis;
+  private final FeedDelays delays;
 
   Feeds(Duration keep, GatewayContext gatewayContext) {
     keepMillis = keep.toMillis();
     this.gatewayContext = gatewayContext;
+    delays = new FeedDelays(gatewayContext::log);
   }
 
   void subscribe(RelationId relation, Subscriber subscriber) {
@@ -189,6 +196,14 @@ final class Feeds {
       byRoute = null;
     }
     Cluster cluster = gatewayContext.cluster();
+    delays.note(
+        feeds.values().stream()
+            .flatMap(feed ->
+                cluster == null
+                    ? Stream.of(FeedDelays.Cause.CLUSTER)
+                    : feed.delay(cluster.finished() - FEED_LAG_EPOCHS).stream())
+            .min(Comparator.naturalOrder()),
+        gatewayContext.nowMillis());
     if (cluster != null) {
       // No later version may come to show the gap, as when the relation has ended.
       boolean isResendOver =

@@ -106,6 +106,10 @@ final class GatewayContext {
     tickets = new AtomicLong(environment.random().nextLong() >>> 2);
   }
 
+  void log(String line) {
+    environment.observer().log(line);
+  }
+
   /** Any thread may call. */
   long newTicket() {
     return tickets.incrementAndGet();

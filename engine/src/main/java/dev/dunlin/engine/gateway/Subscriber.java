@@ -398,6 +398,11 @@ final class Subscriber {
     return fetch != null;
   }
 
+  /** Whether it has begun, and is fetching versions that the feed has passed. */
+  boolean isCatchingUp() {
+    return given != NO_VERSION && isFetching();
+  }
+
   /** The feed's next version. */
   void version(long version, EncodedChanges changes) {
     feedVersion = version;

@@ -74,7 +74,7 @@ public final class Epochs {
   private final Pace pace;
   private final ResourcePressure resourcePressure;
   private final Straggling straggling;
-  private final Timeline timeline;
+
   private final InstantSource calendar;
   private final Expiry expiry;
   private final DiskFullPolicy diskFull;
@@ -89,6 +89,8 @@ public final class Epochs {
   private final NavigableMap<Long, Barrier> earlyBarriers = new TreeMap<>();
   private Gateways gateways = new NoGateways();
   private Closer closer;
+  private Timeline timeline;
+  private long rosterNumber;
 
   /** Null on an owner. */
   private @Nullable Spare spare;
@@ -181,6 +183,7 @@ public final class Epochs {
     }
     spare = null;
     isPromoted = true;
+    timeline = timeline.restart(rosterNumber);
     Lead lead = inheritance.lead();
     spares.resumed(copy, lead.resentAfter(), lead.firstLive());
     replay =
@@ -233,6 +236,7 @@ public final class Epochs {
   /** Takes a later roster of the same routing term. */
   public void adopt(Roster roster) {
     memberCount = roster.members().size();
+    rosterNumber = roster.number();
     // A group may have changed. The checkpoints say again what each has.
     storedCuts.clear();
   }
@@ -463,8 +467,8 @@ public final class Epochs {
   private long advanceAsOwner() {
     if (!isPromoted) {
       handshake.advance();
-      noteProgress();
     }
+    noteProgress();
     if (replay == null || forwarding == null) {
       return Long.MAX_VALUE;
     }
@@ -513,11 +517,13 @@ public final class Epochs {
     }
     timeline.note(Timeline.Step.LOGS, log.isOpen());
     if (start != null && replay != null) {
-      timeline.note(Timeline.Step.HANDSHAKE, true);
+      timeline.note(Timeline.Step.HANDSHAKE, !isPromoted);
       timeline.note(Timeline.Step.STATE, replay.areAllConnected());
-      timeline.note(Timeline.Step.REPLAY, localShards.finished() >= start.lastClosed());
-      timeline.note(Timeline.Step.NEW_VERSION, hasCaughtUp());
-      if (hasCaughtUp() && !pace.isBehind(catalogHistory.current() - localShards.finished())) {
+      timeline.note(
+          Timeline.Step.REPLAY, !isPromoted && localShards.finished() >= start.lastClosed());
+      boolean hasNewVersion = hasCaughtUp() && localShards.finished() >= firstOwnEpoch;
+      timeline.note(Timeline.Step.NEW_VERSION, hasNewVersion);
+      if (hasNewVersion && !pace.isBehind(catalogHistory.current() - localShards.finished())) {
         timeline.end(replay.repeatedEpochs());
       }
     }

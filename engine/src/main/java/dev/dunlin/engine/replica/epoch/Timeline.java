@@ -23,6 +23,9 @@ public final class Timeline {
     }
   }
 
+  /** With no replay, only a longer time is worth a line. */
+  private static final long NOTABLE_MILLIS = 300;
+
   private final long roster;
   private final Loop clock;
   private final Consumer<String> log;
@@ -36,6 +39,11 @@ public final class Timeline {
     this.clock = clock;
     this.log = log;
     startMillis = clock.nowMillis();
+  }
+
+  /** The same from now on, for a later roster. */
+  Timeline restart(long laterRoster) {
+    return new Timeline(laterRoster, clock, log);
   }
 
   long elapsedMillis() {
@@ -55,7 +63,7 @@ public final class Timeline {
 
   void end(long replayedEpochs) {
     isOver = true;
-    if (replayedEpochs > 0) {
+    if (replayedEpochs > 0 || elapsedMillis() > NOTABLE_MILLIS) {
       log.accept(
           "caught up %d ms after roster %d, with a replay of %d epochs: %s"
               .formatted(
