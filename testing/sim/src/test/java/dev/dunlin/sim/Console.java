@@ -13,6 +13,7 @@ import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Scheduler;
+import dev.dunlin.sim.world.Sharing;
 import dev.dunlin.sim.world.Speed;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
@@ -40,11 +41,12 @@ final class Console {
   final Cluster cluster;
 
   Console(Layout layout, SplittableRandom random) {
-    this(layout, random, _ -> {});
+    this(layout, random, Sharing.NONE, _ -> {});
   }
 
-  private Console(Layout layout, SplittableRandom random, Consumer<Machine> setUp) {
-    cluster = new Cluster(scheduler, layout, random);
+  private Console(
+      Layout layout, SplittableRandom random, Sharing sharing, Consumer<Machine> setUp) {
+    cluster = new Cluster(scheduler, layout, random, sharing);
     cluster.machines().forEach(setUp);
     assertThat(scheduler.poll(cluster::isHealthy, PATIENCE_MICROS)).isTrue();
   }
@@ -55,6 +57,7 @@ final class Console {
     return new Console(
         new Layout(nodes, 32, 2, 2, false, settings, quick, quick, quick, 100),
         new SplittableRandom(1),
+        Sharing.NONE,
         machine -> machine.setHeapBytes(heapBytes));
   }
 
@@ -65,6 +68,19 @@ final class Console {
     return new Console(
         new Layout(nodes, gridWidth, 1, 1, false, settings, quick, sync, quick, 100, 3),
         new SplittableRandom(1),
+        Sharing.NONE,
+        machine -> machine.setSpeed(Speed.USUAL));
+  }
+
+  /** The same on virtual machines whose cores its nodes share, with a tunnelled network. */
+  static Console onSharedCores(int nodes, int gridWidth, Sharing sharing, long seed) {
+    Delay task = new Delay(100, 1000, 2_000);
+    Delay sync = new Delay(1_500, 100, 30_000);
+    Delay message = new Delay(4_000, 200, 20_000);
+    return new Console(
+        new Layout(nodes, gridWidth, 1, 1, false, Settings.DEFAULT, task, sync, message, 1000, 3),
+        new SplittableRandom(seed),
+        sharing,
         machine -> machine.setSpeed(Speed.USUAL));
   }
 

@@ -42,6 +42,8 @@ public final class Cluster {
 
   private final Scheduler scheduler;
   private final Layout layout;
+  private final Sharing sharing;
+  private final List<SharedCores> sharedCores = new ArrayList<>();
   private final SplittableRandom random;
   private final int zoneCount;
   private final Rosters rosters;
@@ -57,6 +59,11 @@ public final class Cluster {
 
   /** Founds a cluster. Its nodes start one by one. */
   public Cluster(Scheduler scheduler, Layout layout, SplittableRandom random) {
+    this(scheduler, layout, random, Sharing.NONE);
+  }
+
+  public Cluster(Scheduler scheduler, Layout layout, SplittableRandom random, Sharing sharing) {
+    this.sharing = sharing;
     this.scheduler = scheduler;
     this.layout = layout;
     this.random = random;
@@ -67,7 +74,7 @@ public final class Cluster {
     for (int number = 0; number < layout.nodes(); number++) {
       Machine machine = addMachine();
       members.add(
-          new Member(new NodeId(number), machine.address(), machine.address(), machine.zone()));
+          new Member(new NodeId(number), machine.address(), machine.hardware(), machine.zone()));
     }
     founding =
         Founding.roster(
@@ -124,6 +131,11 @@ public final class Cluster {
   /** Those that are not retired. */
   public List<Machine> machines() {
     return machines;
+  }
+
+  /** Empty unless nodes share their machines. */
+  public List<SharedCores> sharedCores() {
+    return List.copyOf(sharedCores);
   }
 
   public Machine machine(String address) {
@@ -183,7 +195,15 @@ public final class Cluster {
 
   /** Adds a machine with an empty disk, which starts soon. */
   public Machine addMachine() {
-    Machine machine = new Machine("n" + everMade.size(), "zone" + everMade.size() % zoneCount);
+    int box = everMade.size() / sharing.nodes();
+    if (sharing.cores() > 0 && box == sharedCores.size()) {
+      sharedCores.add(new SharedCores("m" + box, sharing.cores(), scheduler, random.split()));
+    }
+    Machine machine =
+        new Machine(
+            "n" + everMade.size(),
+            "zone" + box % zoneCount,
+            sharedCores.stream().skip(box).findFirst());
     everMade.put(machine.address(), machine);
     machines = Stream.concat(machines.stream(), Stream.of(machine)).toList();
     watcher.accept(machine);
@@ -201,7 +221,7 @@ public final class Cluster {
     Origin origin =
         new Origin(
             address,
-            address,
+            machine.hardware(),
             machine.zone(),
             Optional.of(founding).filter(first -> first.memberAt(address).isPresent()),
             machines.stream().map(Machine::address).filter(seed -> !seed.equals(address)).toList(),

@@ -1,6 +1,7 @@
 package dev.dunlin.sim.world;
 
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the tasks of one process take time. A task runs in an instant, and says meanwhile what it
@@ -8,6 +9,7 @@ import java.util.function.BiConsumer;
  */
 final class Cpu {
   private final BiConsumer<Long, Runnable> afterMicros;
+  private SharedCores.@Nullable Core core;
   private long taskNanos;
   private long totalNanos;
 
@@ -26,6 +28,16 @@ final class Cpu {
     }
   }
 
+  /** Runs a task on a shared core, and returns for how long it keeps that. */
+  long runOn(SharedCores.Core shared, Runnable task) {
+    core = shared;
+    task.run();
+    long micros = elapsedMicros();
+    core = null;
+    taskNanos = 0;
+    return micros;
+  }
+
   /** Call within a task. */
   void spend(long nanos) {
     taskNanos += nanos;
@@ -37,8 +49,12 @@ final class Cpu {
     if (taskMicros() == 0) {
       effect.run();
     } else {
-      afterMicros.accept(taskMicros(), effect);
+      afterMicros.accept(elapsedMicros(), effect);
     }
+  }
+
+  private long elapsedMicros() {
+    return core == null ? taskMicros() : core.microsFor(taskMicros());
   }
 
   /** What the running task has spent so far. */

@@ -23,6 +23,7 @@ public final class Machine {
   final Cable incoming = new Cable();
   private final String address;
   private final String zone;
+  private final Optional<SharedCores> cores;
   private final Drive roster = new Drive();
   private final Drive log = new Drive();
   private final Drive checkpoints = new Drive();
@@ -43,7 +44,8 @@ public final class Machine {
   private boolean isRetired;
   private Duration calendarError = Duration.ZERO;
 
-  Machine(String address, String zone) {
+  Machine(String address, String zone, Optional<SharedCores> cores) {
+    this.cores = cores;
     this.zone = zone;
     this.address = address;
   }
@@ -111,7 +113,17 @@ public final class Machine {
   }
 
   double load() {
-    return load;
+    return Math.max(load, cores.map(SharedCores::load).orElse(0.0));
+  }
+
+  /** Empty unless it shares them with other nodes. */
+  public Optional<SharedCores> cores() {
+    return cores;
+  }
+
+  /** What its node tells the cluster that it runs on. */
+  String hardware() {
+    return cores.map(SharedCores::toString).orElse(address);
   }
 
   public Speed speed() {

@@ -56,11 +56,39 @@ public final class NodeProcess {
     }
 
     private void runCharged(Runnable task) {
-      cpu.run(
-          busy,
+      Runnable charged =
           () -> {
             cpu.spend(machine.speed().taskNanos());
             task.run();
+          };
+      machine
+          .cores()
+          .ifPresentOrElse(
+              cores -> {
+                busy.shut();
+                runOn(cores, charged);
+              },
+              () -> cpu.run(busy, charged));
+    }
+
+    private void runOn(SharedCores cores, Runnable task) {
+      cores.acquire(
+          !background.contains(this),
+          core -> scheduler.after(core.microsFor(0), () -> runOn(cores, core, task)));
+    }
+
+    /** A process that is paused or dead keeps no core. */
+    private void runOn(SharedCores cores, SharedCores.Core core, Runnable task) {
+      if (!isAlive || !threads.isOpen()) {
+        core.release();
+        after(0, () -> runOn(cores, task));
+        return;
+      }
+      scheduler.after(
+          cpu.runOn(core, () -> run(task)),
+          () -> {
+            threads.pass(() -> run(busy::open));
+            core.release();
           });
     }
 
