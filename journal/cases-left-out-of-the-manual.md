@@ -261,3 +261,85 @@ If new views keep getting in its way, further ones over that relation wait until
 | a Java `TableWriter` | carries on with the columns that it knew, through 32 migrations. Its values for a dropped column are ignored. If the transaction that dropped it had copied its values, the writer gets `40001`, and a new one is needed |
 | a `COPY`, `POST` or transaction | gets `40001` if it has values for a column that has been dropped since it began. If the transaction that dropped it had copied its values, any new row counts, even with the column's default |
 | a source | follows a renamed table. Fields go to columns by their new names, so give it [`paths`](../docs/guides/kafka.md#nested-fields) first if the records keep an old one. Otherwise it stalls at such a record. A dropped column's `paths` and `timestamps` go to the column that takes its name, [unless that may have a field of its own](../docs/guides/kafka.md#fields-and-values) |
+
+## [Size a cluster](../docs/operations/size.md)
+
+| unanswered writes | 1/16, up to 128 MiB | `53000` |
+| writes whose results are not out | 1/128 | writes wait |
+| recent changes | 1/8 | writes wait |
+| rows of `RETURNING` | 1/12 | `53200` |
+| one-off queries | 1/4, and 1/16 more for those under 1 MiB | `53200` |
+| shards' answers to reads | 1/6 | `53200` |
+| sessions' statements and results, and the rows that an `INSERT ... SELECT` has found | 1/3 | `53200` |
+| definitions | 1/5 | `54000` |
+| changes that subscribers have not read | 1/8, up to 64 MiB each | the slowest gets `53000` |
+| rows that subscribers' `WHERE` keeps | 1/8, up to 16 MiB each | the larger ones get `53200` first |
+| recent changes, at which filtered subscribers can resume together | 1/24, up to a minute | an earlier resume fetches them from the shards |
+| rows that those have not read | 1/24, up to 4 MiB each | it fetches them again, at its own pace |
+| clients' unread bytes | 1/16 | the node stops reading |
+| messages for peers | 1/4 | they are dropped and sent again |
+
+## [Monitor a cluster](../docs/operations/monitor.md)
+
+The SQL editor repeats a `SELECT` every second unless it cancels a statement, and shows 200 of its first 2,000 rows. `SUBSCRIBE name` shows every change, but holds in the browser all rows that meet its `WHERE`. A hidden tab gives up its connection and catches up when it is shown, since a browser allows six to a node. It starts over, within about 8 s, if the name or its columns come to mean something else. Each run is its own session and transaction.
+A result is marked `stale` when its node has been silent for about 5 s.
+
+## [Secure a cluster](../docs/operations/secure.md)
+
+A connection has 10 s to log in. A node holds 1,024 such connections, and then closes the oldest from the busiest address.
+After ten wrong passwords for a user from one address, it checks one a second, and a login that has waited 5 s gets `53300`. The right password of `admin` never waits.
+
+- Her subscription goes on with the other rows, also when a `HAVING` fails. It ends only if the view joins, groups or ranks rows *after* a condition that can fail, since the row that went missing would tell a hidden key. Guard such a condition with `CASE`, or [leave errors out](../docs/reference/sql.md#leaving-errors-out). A resume from before a replace of a view that format 8 defined also ends at a row in error.
+
+## [Recover from failures](../docs/operations/recover.md)
+
+It also returns if another node fails and the cluster cannot do without it. While that may happen, the others keep their unsaved changes within its room, which can slow a large load.
+If its disk runs out all the same, it only votes: the last version can be read, and writes get `57P03` until it has room or the other is back.
+
+## [SQL](../docs/reference/sql.md)
+
+A select list, `WHERE` or series keeps that order. An inner join keeps that of its first ordered side, and a left or right join that of its outer side. `GROUP BY` and `DISTINCT` keep its leading terms that are grouped by.
+A window function sorts by its window first, and `UNION ALL` gives its parts in turn. A full join or another set operation loses it.
+
+`VALUES` and series such as `unnest` give their rows in the order that is written, until a join, and each row's series stays together. Ties that remain, and those in a `RANGE` frame with an offset, are broken by the rows' values, so every node gets the same rows.
+
+As in PostgreSQL, only `ORDER BY` promises an order in any case. A materialized view without one does not keep that of its series, so sort by the number that `WITH ORDINALITY` gives. The parts of a `UNION ALL` come mixed if it is so large that it spills to disk.
+
+A materialized view stores what it is sorted by, and each read sorts its rows in memory. So is a series that a left join or a subquery follows. To read a large result of either in any order, write `ORDER BY NULL::int`. Subscribers and sinks get changes in no order.
+
+A row whose key is an error might belong to any key. So a read of one key fails too, unless another column rules that row out. A constant, such as a rule's name in a union, can. Above a top-N of groups, only a column of its partition can.
+For a user who may not read a view's tables, no column may do so, and [an error can end her subscription](../docs/operations/secure.md#rows-in-error).
+
+As in PostgreSQL, the order of work is not fixed, so a query may fail on a row that PostgreSQL never reaches, or the reverse.
+A failed join key is an error even while the other side is empty, and an error anywhere in a view's row fails a read of its
+other columns. To guard an expression, use `CASE`, or another part of the same `WHERE` or `ON`: `x <> 0 AND k = 6 / x`. A `CASE`
+also guards a subquery, unless that has an `OFFSET`, is tied to the outer row by other than equalities, or fails on its own side
+of such an equality.
+
+## [Tables](../docs/reference/tables.md)
+
+It lags by about a second under load, and while no row is due by up to a sixteenth of the retention or about a minute, whichever is less.
+
+Rows leave oldest first. A backlog leaves in steps of 4,000 to 65,000 rows a shard, as large as other results can bear, and can be read and changed until then. Over about 32,000 rows or 16 MB of one shard with the very same time leave over several versions.
+
+The horizon stands still unless a majority of the members serves clients, and while a large write changes stored rows. After 10 s of that, new large writes wait for expiry. A row that expires while a large write inserts it never shows.
+A longer retention renews no row that has passed the shorter one, so the horizon stays until the time has caught up. `RESET (retention)` or another `event_time` removes it, so rows of any age can be loaded again. One that wrong clocks had put in the future is removed once they are right.
+
+A *window* is `date_trunc` or `date_bin` with constant arguments, a cast to `date`, or a bound of `TUMBLE` or `HOP`, with any origin, zone, precision or constant shift, also within a SQL function. It is *short* if it is at most a quarter of the retention.
+The group may be of `GROUP BY`, `DISTINCT` or a set operation, and its shortest window counts. Below it there may be filters, projections, other groups, set operations whose parts take the time from that table, and joins or as-of joins to tables with no retention.
+If such parts shift the time differently, a window reaches over them all: that of each day with the day before is two days long.
+
+If a subquery's input has changed meanwhile, the statement reads again, and from its fourth try makes other writers of its rows wait. After 20 tries it fails with `40001`, or under a `write_id` with `40003`.
+
+## [The Java client](../docs/reference/java-client.md)
+
+A client spreads its calls over the ready nodes. It learns of further members, up to 32, and never uses a node of another cluster. A node that is not ready, or has been silent for half of `silenceMax`, gets new calls only if no other can.
+A node that stays silent even to a ping has *stalled*, after `stallMax`. It then gets no new calls, and its unanswered writes go to a second node too, where they count once.
+Its other open calls move after `silenceMax` at the latest. `client.addresses()` lists the known nodes, the healthiest first.
+
+The client finds a refused row by sending its write again in halves. Such a search is no outage, so while one gets answers, the deadlines of its rows and of all waiting ones start again.
+
+## [Performance](../docs/performance.md)
+
+[A run in real time](a-long-run-in-real-time.md) held 10,000 events/s on five cores for 92 minutes, through seven faults. Memory was level, and so was the disk once rows expired. Its generator then ran out of heap, so its answers are unchecked.
+Six real hours were not run. At 1.5 million events/s they are 32 billion payments, which in proportion need 13 TB.

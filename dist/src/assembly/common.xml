@@ -22,6 +22,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>bench/README.md</include>
         <include>journal/**</include>
         <include>examples/**</include>
         <include>client/python/pyproject.toml</include>

@@ -27,6 +27,7 @@ class DocsLinksTest {
   void everyRelativeLinkLeadsToAFileAndItsHeading() throws IOException {
     List<Path> pages = new ArrayList<>(pages(".", 1));
     pages.addAll(pages("examples", 1));
+    pages.addAll(pages("bench", 1));
     pages.addAll(pages("docs", 2));
     pages.addAll(pages("journal", 2));
     List<String> broken = new ArrayList<>();
