@@ -12,7 +12,7 @@ import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.expr.function.FixedWindow;
 import dev.dunlin.expr.kernel.Windows;
-import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Floors;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.GroupWindow;
 import java.math.BigDecimal;

@@ -6,7 +6,7 @@ import dev.dunlin.dataflow.normal.GroupBound;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Ops;
-import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Floors;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.procedures.ObjectProcedure;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.Step;
-import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Floors;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -4,7 +4,7 @@ import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.expr.OpenEnded;
-import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Floors;
 import dev.dunlin.plan.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -6,6 +6,7 @@ import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.machine.protocol.HotKey;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Catalog;

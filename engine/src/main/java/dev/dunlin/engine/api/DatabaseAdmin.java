@@ -5,6 +5,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Database.Commit;
 import dev.dunlin.engine.api.Database.Defined;
+import dev.dunlin.engine.machine.protocol.HotKey;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Query;

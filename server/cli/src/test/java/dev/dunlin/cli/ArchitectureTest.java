@@ -1,7 +1,9 @@
 package dev.dunlin.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -9,11 +11,13 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.library.dependencies.SliceRule;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
@@ -48,22 +52,25 @@ class ArchitectureTest {
           "chaos",
           "cli");
 
-  private static final List<String> PURE =
-      List.of(
-          "core",
-          "expr",
-          "plan",
-          "sql",
-          "segment",
-          "store",
-          "operators",
-          "dataflow",
-          "overlay",
-          "membership",
-          "checkpoint",
-          "log",
-          "tree",
-          "engine");
+  /** The modules that the simulator runs. */
+  private static final List<String> PURE = MODULES.subList(0, MODULES.indexOf("sql") + 1);
+
+  /** The imports that still close a cycle of packages. Take one out when you can, and add none. */
+  private static final Set<String> BACKWARD_IMPORTS =
+      Set.of(
+          "client.protocol -> client",
+          "engine.replica.epoch -> engine",
+          "expr.function -> expr",
+          "expr.kernel -> expr",
+          "expr.kernel -> expr.function",
+          "expr.value -> expr",
+          "operators.window -> operators",
+          "plan.access -> plan",
+          "plan.connect -> plan",
+          "serve.login -> serve.session",
+          "sql.inspect -> sql",
+          "sql.query -> sql",
+          "sql.query -> sql.inspect");
 
   /** Members of the JDK, as owner.name(parameters), that reach outside or differ between runs. */
   private static final Pattern IMPURE =
@@ -112,6 +119,18 @@ class ArchitectureTest {
           .resideInAnyPackage(packages(MODULES.subList(i + 1, MODULES.size())))
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void packagesFormNoNewCycle() {
+    SliceRule rule = slices().matching("dev.dunlin.(**)").should().beFreeOfCycles();
+    for (String backward : BACKWARD_IMPORTS) {
+      String[] ends = backward.split(" -> ", -1);
+      rule =
+          rule.ignoreDependency(
+              resideInAPackage("dev.dunlin." + ends[0]), resideInAPackage("dev.dunlin." + ends[1]));
+    }
+    rule.check(CLASSES);
   }
 
   @Test

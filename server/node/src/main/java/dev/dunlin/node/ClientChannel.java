@@ -2,7 +2,7 @@ package dev.dunlin.node;
 
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

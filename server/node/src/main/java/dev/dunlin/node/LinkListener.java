@@ -4,7 +4,7 @@ import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.membership.Tenure;
 import dev.dunlin.rows.room.OpenFiles;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import dev.dunlin.serve.postgres.PostgresServer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;

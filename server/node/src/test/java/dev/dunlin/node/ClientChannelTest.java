@@ -2,7 +2,7 @@ package dev.dunlin.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;

@@ -7,7 +7,7 @@ import dev.dunlin.engine.TrafficClass;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

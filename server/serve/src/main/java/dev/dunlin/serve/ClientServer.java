@@ -14,6 +14,7 @@ import dev.dunlin.serve.fanout.SharedFeeds;
 import dev.dunlin.serve.fanout.SharedLookups;
 import dev.dunlin.serve.fanout.Sharing;
 import dev.dunlin.serve.http.HttpServer;
+import dev.dunlin.serve.login.ClientConnection;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Seats;

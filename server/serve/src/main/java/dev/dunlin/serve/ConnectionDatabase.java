@@ -12,6 +12,7 @@ import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.rows.room.Turns;
+import dev.dunlin.serve.login.ClientConnection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;

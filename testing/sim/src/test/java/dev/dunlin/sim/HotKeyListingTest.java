@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
-import dev.dunlin.engine.api.HotKey;
+import dev.dunlin.engine.machine.protocol.HotKey;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;

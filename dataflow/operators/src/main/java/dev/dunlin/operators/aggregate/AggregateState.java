@@ -5,7 +5,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Folding;
-import dev.dunlin.operators.Floors;
+import dev.dunlin.operators.state.Floors;
 import dev.dunlin.operators.state.Ids;
 import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.KeyCache;

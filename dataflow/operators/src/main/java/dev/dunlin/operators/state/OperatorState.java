@@ -2,7 +2,6 @@ package dev.dunlin.operators.state;
 
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.operators.Floors;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -11,7 +11,6 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.KeySamples;
 import dev.dunlin.dataflow.Plan;
-import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.overlay.Ring;
 import java.util.ArrayList;
 import java.util.Comparator;

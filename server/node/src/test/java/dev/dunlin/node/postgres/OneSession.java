@@ -1,7 +1,7 @@
 package dev.dunlin.node.postgres;
 
-import dev.dunlin.serve.ClientConnection;
 import dev.dunlin.serve.ClientServer;
+import dev.dunlin.serve.login.ClientConnection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

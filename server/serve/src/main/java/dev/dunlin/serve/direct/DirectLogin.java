@@ -7,7 +7,7 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireReader;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.ScramExchange;

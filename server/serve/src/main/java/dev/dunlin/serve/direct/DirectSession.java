@@ -33,7 +33,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Privilege;
 import dev.dunlin.plan.connect.ConnectorTables;
 import dev.dunlin.rows.room.ClientMemory;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.Seats;
 import dev.dunlin.serve.session.Catalogs;

@@ -2,7 +2,7 @@ package dev.dunlin.serve.direct;
 
 import dev.dunlin.client.protocol.Frames;
 import dev.dunlin.client.protocol.Response;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.BlockingQueue;

@@ -3,7 +3,6 @@ package dev.dunlin.serve.login;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.access.Limit;
-import dev.dunlin.serve.ClientConnection;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

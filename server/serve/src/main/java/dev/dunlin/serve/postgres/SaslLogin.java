@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.dunlin.rows.wire.Backend;
 import dev.dunlin.rows.wire.Frontend;
 import dev.dunlin.rows.wire.Message;
-import dev.dunlin.serve.ClientConnection;
+import dev.dunlin.serve.login.ClientConnection;
 import dev.dunlin.serve.login.Logins;
 import dev.dunlin.serve.login.Principal;
 import dev.dunlin.serve.login.ScramExchange;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.engine.api.HotKey;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.engine.machine.catalog.Shares;
+import dev.dunlin.engine.machine.protocol.HotKey;
 import dev.dunlin.expr.value.Zones;
 import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Founding;

@@ -2,7 +2,7 @@ package dev.dunlin.chaos.fault;
 
 import dev.dunlin.bench.support.BenchException;
 import dev.dunlin.bench.support.Jdbc;
-import dev.dunlin.chaos.Patience;
+import dev.dunlin.chaos.history.Patience;
 import dev.dunlin.chaos.history.Promise;
 import dev.dunlin.chaos.history.Recorder;
 import dev.dunlin.client.DunlinClient;

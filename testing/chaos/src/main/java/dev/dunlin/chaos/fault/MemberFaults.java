@@ -1,6 +1,6 @@
 package dev.dunlin.chaos.fault;
 
-import dev.dunlin.chaos.Patience;
+import dev.dunlin.chaos.history.Patience;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,7 +1,7 @@
 package dev.dunlin.chaos.fault;
 
-import dev.dunlin.chaos.Patience;
 import dev.dunlin.chaos.history.Event;
+import dev.dunlin.chaos.history.Patience;
 import dev.dunlin.chaos.history.Recorder;
 import dev.dunlin.chaos.load.Load;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.dunlin.chaos.load;
 
-import dev.dunlin.chaos.Patience;
 import dev.dunlin.chaos.history.ListTable;
 import dev.dunlin.chaos.history.Outcome;
+import dev.dunlin.chaos.history.Patience;
 import dev.dunlin.chaos.history.Promise;
 import dev.dunlin.chaos.history.Way;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.dunlin.chaos.load;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.bench.support.BenchException;
-import dev.dunlin.chaos.Patience;
+import dev.dunlin.chaos.history.Patience;
 import dev.dunlin.chaos.history.Promise;
 import dev.dunlin.chaos.history.Query;
 import dev.dunlin.chaos.history.Recorder;

@@ -1,4 +1,4 @@
-package dev.dunlin.engine.api;
+package dev.dunlin.engine.machine.protocol;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.dataflow.KeySamples;

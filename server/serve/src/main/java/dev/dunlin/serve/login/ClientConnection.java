@@ -1,4 +1,4 @@
-package dev.dunlin.serve;
+package dev.dunlin.serve.login;
 
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.membership.Tenure;

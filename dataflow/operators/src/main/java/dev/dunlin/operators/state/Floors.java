@@ -1,4 +1,4 @@
-package dev.dunlin.operators;
+package dev.dunlin.operators.state;
 
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;

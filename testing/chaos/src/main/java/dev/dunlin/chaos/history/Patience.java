@@ -1,4 +1,4 @@
-package dev.dunlin.chaos;
+package dev.dunlin.chaos.history;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
