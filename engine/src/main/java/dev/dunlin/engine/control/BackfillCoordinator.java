@@ -136,6 +136,9 @@ public final class BackfillCoordinator {
     if (movesScans) {
       backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
       oldViews.resumeReplaces(localShards.catalogHistory().epochCatalog());
+      if (resourcePressure.hasDiskRoom() && resourcePressure.hasRoomForBuilds()) {
+        oldViews.renew(localShards.catalogHistory().epochCatalog());
+      }
       advanceReplaces();
       futureViews.advance(
           localShards.catalogHistory().epochCatalog(),

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored plan of an earlier release may hold a mistake of that release's binder, so such a view
- * is rebuilt from its text. So is one that needs a mask since a revoke.
+ * is rebuilt from its text. So is one that needs a mask since a revoke. A live one whose
+ * answers a level has changed is replaced from its text.
  */
 final class OldViews {
   private final Environment environment;
   private final Consumer<BuildOrder> log;
+  private final Renewals renewals = new Renewals();
   private @Nullable EpochCatalog reviewed;
   private boolean isBinding;
   private boolean isAbandoned;
@@ -58,6 +60,15 @@ final class OldViews {
       if (Resumptions.areDue(epochCatalog)) {
         bind(() -> Resumptions.orders(epochCatalog));
       }
+    }
+  }
+
+  /** Replaces the next of the {@link Renewals}, if it is time. */
+  void renew(EpochCatalog epochCatalog) {
+    if (!isBinding) {
+      renewals
+          .next(epochCatalog, environment.eventLoop().nowMillis())
+          .ifPresent(view -> bind(() -> Resumptions.renewal(view, epochCatalog)));
     }
   }
 

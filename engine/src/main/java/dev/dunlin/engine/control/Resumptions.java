@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /**
  * Says what is to become of the replaces that an upgrade has {@link EpochCatalog#postponed
- * postponed}.
+ * postponed}, and of those that it makes by itself.
  */
 final class Resumptions {
   private Resumptions() {}
@@ -35,6 +35,14 @@ final class Resumptions {
         .postponed()
         .forEach((ticket, view) -> order(ticket, view, epochCatalog).ifPresent(orders::add));
     return orders;
+  }
+
+  /** Replaces a live view with what its text means now. Gives no order while it cannot. */
+  static List<BuildOrder> renewal(Relation.View view, EpochCatalog epochCatalog) {
+    return order(BuildOrder.Resume.renewalTicket(view.id()), view, epochCatalog)
+        .filter(BuildOrder.Resume.class::isInstance)
+        .stream()
+        .toList();
   }
 
   /** Gives none while it must wait. One that a statement would be refused for is canceled. */

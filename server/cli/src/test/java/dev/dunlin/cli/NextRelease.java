@@ -77,6 +77,15 @@ record NextRelease(Path classes) {
               declarations.call(function.equals("reverse") ? binding.catalog().level().number() >= NEXT
                   ? "reverse_next" : function : function,
               """),
+          // The views that call it are replaced, and those that call initcap count as damaged.
+          new Edit(
+              "sql/plan",
+              "plan/ViewFix",
+              "ALL = List.of(",
+              """
+              & new ViewFix(Level.VNEXT, Kind.NEW_ANSWERS, calling("reverse")),
+              new ViewFix(Level.VNEXT, Kind.MAY_BE_WRONG, calling("initcap"))
+              """),
           // A store: from the new floor on, a delta's header has a version that today's code
           // refuses.
           new Edit(

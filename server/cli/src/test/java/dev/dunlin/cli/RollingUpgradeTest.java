@@ -1,8 +1,13 @@
 package dev.dunlin.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.bench.support.Jdbc;
+import dev.dunlin.client.ClientOptions;
+import dev.dunlin.client.DunlinClient;
+import dev.dunlin.client.Subscriber;
+import dev.dunlin.core.Changes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,9 +16,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +33,15 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(400)
 class RollingUpgradeTest {
   private static final int NODES = 4;
+
+  /** The next release changes reverse, and distrusts the views that call initcap. */
+  private static final List<String> OTHER_VIEWS =
+      List.of(
+          "CREATE MATERIALIZED VIEW above AS SELECT max(reversed) FROM before",
+          "CREATE INDEX backwards ON words (reverse(word))",
+          "CREATE MATERIALIZED VIEW damaged AS SELECT id, initcap(word) FROM words",
+          "CREATE MATERIALIZED VIEW fragile AS SELECT id, reverse(id || '0')::int AS n FROM words",
+          "CREATE MATERIALIZED VIEW untouched AS SELECT id, upper(word) FROM words");
 
   @TempDir Path directory;
   @TempDir Path build;
@@ -51,6 +67,9 @@ class RollingUpgradeTest {
     sql(0, "CREATE TABLE words (id INT PRIMARY KEY, word TEXT)");
     sql(0, "INSERT INTO words VALUES (1, 'abc'), (2, 'de')");
     createView(0, "before");
+    for (String definition : OTHER_VIEWS) {
+      sql(0, definition);
+    }
 
     upgrade(0);
     upgrade(1);
@@ -68,7 +87,16 @@ class RollingUpgradeTest {
     assertThat(sql(0, "SELECT reverse(word) FROM words")).containsExactly("cba", "ed");
     assertThat(headerVersions()).isNotEmpty().doesNotContain(NextRelease.HEADER_VERSION);
 
-    theOldReleaseMissesTheRaiseAndIsRefused(NODES - 1);
+    assertThat(sql(0, "SELECT DISTINCT query_version FROM dunlin.queries")).containsExactly("1");
+
+    try (DunlinClient client = DunlinClient.connect(List.of(address(0)), ClientOptions.DEFAULT);
+        Subscriber changed = client.subscribe("before");
+        Subscriber damaged = client.subscribe("damaged")) {
+      assertThat(changed.next().rows().size()).isEqualTo(2);
+      assertThat(damaged.next().rows().size()).isEqualTo(2);
+      theOldReleaseMissesTheRaiseAndIsRefused(NODES - 1);
+      onlyAViewThatMayBeWrongIsSuspended(changed, damaged);
+    }
     for (int node = 0; node < NODES; node++) {
       assertThat(sql(node, "SELECT reverse(word) FROM words")).containsExactly("cba!", "ed!");
     }
@@ -84,7 +112,7 @@ class RollingUpgradeTest {
     startOld().assertFailure("has format " + NextRelease.LEVEL);
     startNext();
     traffic.check(address(2));
-    viewsKeepTheirFunctionUntilTheyAreReplaced();
+    justTheViewsThatTheLevelChangesAreBuiltAgain();
   }
 
   private void theOldReleaseMissesTheRaiseAndIsRefused(int node) throws Exception {
@@ -99,13 +127,46 @@ class RollingUpgradeTest {
     traffic.check(address(node));
   }
 
-  private void viewsKeepTheirFunctionUntilTheyAreReplaced() throws SQLException {
+  /** A suspension would end a subscription, where a replace sends it the difference. */
+  private static void onlyAViewThatMayBeWrongIsSuspended(Subscriber changed, Subscriber damaged)
+      throws InterruptedException {
+    Changes difference = nextRows(changed);
+    assertThat(difference.queryVersion()).isEqualTo(2);
+    assertThat(
+            IntStream.range(0, difference.rows().size())
+                .mapToObj(
+                    row -> difference.ops().get(row) + " " + difference.rows().column(0).cell(row)))
+        .containsExactlyInAnyOrder("DELETE cba", "DELETE ed", "INSERT cba!", "INSERT ed!");
+    assertThatThrownBy(() -> nextRows(damaged)).hasMessageContaining("it may be wrong");
+  }
+
+  private static Changes nextRows(Subscriber subscriber) throws InterruptedException {
+    while (true) {
+      Changes changes = subscriber.poll(Duration.ofMinutes(1)).orElseThrow();
+      if (changes.rows().size() > 0) {
+        return changes;
+      }
+    }
+  }
+
+  /** The new text of fragile gives only errors, so its replace is refused and it goes on. */
+  private void justTheViewsThatTheLevelChangesAreBuiltAgain() throws Exception {
+    String renewed = "SELECT name FROM dunlin.queries WHERE state = 'live' AND query_version > 1";
+    String lookup = "SELECT id FROM words WHERE reverse(word) = 'yx!'";
     sql(0, "UPDATE words SET word = 'xy' WHERE id = 1");
-    assertThat(sql(1, "SELECT reversed FROM before")).containsExactly("ed", "yx");
-    assertThat(sql(2, "SELECT reversed FROM mixed")).containsExactly("ed", "yx");
-    assertThat(sql(3, "SELECT reversed FROM after")).containsExactly("ed!", "yx!");
-    createView(0, "before");
-    assertThat(sql(1, "SELECT reversed FROM before")).containsExactly("ed!", "yx!");
+    while (!sql(0, renewed).containsAll(List.of("damaged", "mixed"))
+        || !sql(0, "EXPLAIN " + lookup).toString().contains("backwards")) {
+      traffic.check(address(0));
+    }
+    assertThat(sql(0, renewed)).contains("above", "before").doesNotContain("after", "fragile", "untouched", "v");
+    for (String view : List.of("before", "mixed", "after")) {
+      assertThat(sql(1, "SELECT reversed FROM " + view)).containsExactly("ed!", "yx!");
+    }
+    assertThat(sql(2, "SELECT * FROM above")).containsExactly("yx!");
+    assertThat(sql(2, lookup)).containsExactly("1");
+    assertThat(sql(3, "SELECT initcap FROM damaged")).containsExactly("De", "Xy");
+    sql(3, "INSERT INTO words VALUES (3, 'f')");
+    assertThat(sql(3, "SELECT n FROM fragile")).containsExactly("1", "2", "3");
   }
 
   private void createView(int node, String name) throws SQLException {

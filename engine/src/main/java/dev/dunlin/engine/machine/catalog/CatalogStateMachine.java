@@ -359,6 +359,7 @@ public final class CatalogStateMachine {
       upgradeFromBefore8(level, version);
     }
     catalog = catalog.with(level);
+    viewChanges.stopDamaged(catalog, version);
     recapped = version;
   }
 

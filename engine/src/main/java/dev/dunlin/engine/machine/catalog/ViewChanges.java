@@ -20,6 +20,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.UnmaskedRead;
+import dev.dunlin.plan.ViewFix;
 import dev.dunlin.plan.Violations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -339,7 +340,7 @@ final class ViewChanges implements CatalogEdit.Builds {
   private CatalogVersion resume(long ticket, Definition.Replace replace, CatalogVersion catalog) {
     try {
       PlainViews.checkAllFit(replace, catalog);
-      return postponed.has(ticket) ? begin(ticket, replace.views(), catalog) : catalog;
+      return ticket < 0 || postponed.has(ticket) ? begin(ticket, replace.views(), catalog) : catalog;
     } catch (SqlException outdated) {
       return catalog;
     }
@@ -385,24 +386,31 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   /** Stops the views whose plans rest on a right that is gone. They are bound again. */
   void stopUnmasked(CatalogVersion catalog, long version) {
+    stopAll(view -> UnmaskedRead.lacksMask(view, catalog), Suspension.REVOKE, catalog, version);
+  }
+
+  /** The same for those that a bug of an earlier level may have damaged. */
+  void stopDamaged(CatalogVersion catalog, long version) {
+    stopAll(
+        view -> ViewFix.mayBeWrong(view, catalog.level()), Suspension.UPGRADE, catalog, version);
+  }
+
+  private void stopAll(
+      Predicate<Relation.View> isMeant, String reason, CatalogVersion catalog, long version) {
+    Predicate<Relation.View> mustStop =
+        isMeant.and(view -> planner.suspension(view.id()).isEmpty());
     new LinkedHashMap<>(byTicket)
         .forEach((ticket, change) -> {
           // A prepared view rests on the rights after its commit, and is checked then.
-          if (!prepared.has(ticket)
-              && change.views().stream().anyMatch(view -> runsUnmasked(view, catalog))) {
+          if (!prepared.has(ticket) && change.views().stream().anyMatch(mustStop)) {
             abandon(ticket, Violations.replaced(change.name()));
           }
         });
     for (Relation relation : catalog.relations()) {
-      if (relation instanceof Relation.View view && runsUnmasked(view, catalog)) {
-        planner.suspendView(
-            view.id(), new Suspension(Suspension.REVOKE, version - 1, version, false));
+      if (relation instanceof Relation.View view && mustStop.test(view)) {
+        planner.suspendView(view.id(), new Suspension(reason, version - 1, version, false));
       }
     }
-  }
-
-  private boolean runsUnmasked(Relation.View view, CatalogVersion catalog) {
-    return UnmaskedRead.lacksMask(view, catalog) && planner.suspension(view.id()).isEmpty();
   }
 
   private CatalogVersion rebuild(ViewChange change, CatalogVersion catalog) {

@@ -89,8 +89,16 @@ public sealed interface BuildOrder {
   /** As {@link Rebuild}, with new plans for all the views that this takes. */
   record Rebind(List<Rebinder.Rebound> views) implements BuildOrder {}
 
-  /** Starts a replace over that an upgrade has postponed, as its text is bound now. */
-  record Resume(long ticket, Definition.Replace replace) implements BuildOrder {}
+  /**
+   * Starts a replace that an upgrade has postponed, as its text is bound now. One with a ticket
+   * below zero is no statement's: it renews a live view whose answers a level has changed.
+   */
+  record Resume(long ticket, Definition.Replace replace) implements BuildOrder {
+    /** It is below the tickets of all rebuilds, so a build that fails leaves the view serving. */
+    public static long renewalTicket(RelationId view) {
+      return 2L * Integer.MIN_VALUE - view.number();
+    }
+  }
 
   /** Suspends one view, whose operator goes on for others. */
   record SuspendView(RelationId view, Cause cause) implements BuildOrder {}
