@@ -13,6 +13,7 @@ import dunlin
 import psycopg
 import pytest
 from rig import spawn, until
+from scenes import restores
 
 ROOT = Path(__file__).parents[3]
 PAY = "CREATE TABLE pay (id INT PRIMARY KEY, card INT, amount INT)"
@@ -164,6 +165,55 @@ def test_a_later_program_and_a_lookup_follow_a_migration(db, migration):
     version = run(db, "UPDATE pay SET amount = 6 WHERE id = 1")
     Follower(db, "pay", position=first.position, rows=dict(first.rows)).check(version)
     assert [tuple(db.lookup("pay", id=1).values())] == db.read("SELECT * FROM pay WHERE id = 1")
+
+
+@pytest.mark.parametrize("relation", ["pay", "copied", "totals"])
+def test_a_copy_and_a_lookup_follow_a_retention(db, relation):
+    run(db, "CREATE TABLE pay (id INT PRIMARY KEY, card INT, at TIMESTAMPTZ)")
+    run(db, "INSERT INTO pay VALUES (1, 7, now() - interval '2 days'), (2, 7, now()), (3, 8, now() - interval '2 days')")
+    run(db, "CREATE MATERIALIZED VIEW copied AS SELECT card FROM pay")
+    run(db, "CREATE MATERIALIZED VIEW totals AS SELECT card, count(*) FROM pay GROUP BY card")
+    follower = Follower(db, relation)
+    position, rows = follower.last.position, dict(follower.last.rows)
+    follower.changes.clear()
+    run(db, "ALTER TABLE pay SET (event_time = 'at', retention = '1 day')")
+    assert until(lambda: db.lookup("pay", id=1) is None and db.lookup("pay", id=3) is None, 60)
+    version = run(db)
+    follower.check(version)
+    assert len(follower.last.rows) == 1
+    assert {change.cause for change in follower.changes} == {"expiry"}
+    Follower(db, relation, position=position, rows=rows).check(version)
+    with pytest.raises(psycopg.errors.CheckViolation):
+        db.write("INSERT INTO pay VALUES (1, 7, now() - interval '2 days')")
+
+
+def test_a_later_program_goes_on_after_a_restore(db, login, nodes):
+    """Its copy has writes that the backup lacks, so a resume from its position would be wrong."""
+    add = "UPDATE pay SET amount = amount + 1 WHERE id = 1"
+    run(db, PAY, "INSERT INTO pay VALUES (1, 7, 0), (2, 7, 0)")
+    run(db, "CREATE MATERIALIZED VIEW totals AS SELECT card, sum(amount) FROM pay GROUP BY card")
+    followers = [Follower(db, relation) for relation in ("pay", "totals")]
+    db.write(add, key="restored:1")
+    place = restores.back_up(nodes)
+    db.write(add, key="restored:2")
+    version = run(db, "DELETE FROM pay WHERE id = 2", "INSERT INTO pay VALUES (3, 8, 5)")
+    for follower in followers:
+        follower.check(version)
+
+    second = restores.new_cluster(nodes, offset=5)
+    try:
+        restores.restore(second, place)
+        with dunlin.Client(**login | {"host": "127.0.0.1", "port": second.port}, deadline=120) as later:
+            for key in ("restored:1", "restored:2"):
+                assert later.write(add, key=key).count == 1
+            assert later.read("SELECT id, amount FROM pay ORDER BY id") == [(1, 2), (2, 0)]
+            version = run(later)
+            for before in followers:
+                after = Follower(later, before.relation, position=before.last.position, rows=dict(before.last.rows))
+                after.check(version)
+                assert {change.cause for change in after.changes} == {"snapshot"}
+    finally:
+        second.kill(0, 1, 2)
 
 
 def test_a_position_that_is_too_old_gives_only_the_difference(db):
