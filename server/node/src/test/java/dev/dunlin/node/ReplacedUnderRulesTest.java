@@ -1,8 +1,6 @@
 package dev.dunlin.node;
 
 import static dev.dunlin.node.ReleasedFolders.assertFails;
-import static dev.dunlin.node.ReleasedFolders.rows;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.backup.Backup;
 import dev.dunlin.backup.Place;
@@ -45,7 +43,6 @@ final class ReplacedUnderRulesTest extends CaseTable {
 
   private static final String FEE = "CREATE OR REPLACE FUNCTION fee(n INT) RETURNS INT RETURN ";
 
-  /** Each line is a statement, with its rows after {@code =>}, or its error after {@code ->}. */
   private static final String CASES =
       """
       # all readers switch at one version, and are signed
@@ -141,16 +138,7 @@ final class ReplacedUnderRulesTest extends CaseTable {
   void rulesFollow(String script) throws Exception {
     try (Connection connection = cluster.connect(0);
         Statement sql = begin(connection)) {
-      for (String line : script.lines().toList()) {
-        String[] parts = line.split(" [-=]> ", 2);
-        if (parts.length == 1) {
-          sql.execute(line);
-        } else if (line.contains(" -> ")) {
-          assertFails(sql, parts[0], parts[1]);
-        } else {
-          assertSoon(sql, parts[0], parts[1]);
-        }
-      }
+      play(sql, script);
     }
   }
 
@@ -246,15 +234,5 @@ final class ReplacedUnderRulesTest extends CaseTable {
       sql.execute(statement);
     }
     return sql;
-  }
-
-  /** Expiry and histories follow a moment later. */
-  private static void assertSoon(Statement sql, String query, String expected) throws Exception {
-    String found = String.join(",", rows(sql, query));
-    for (int tries = 0; tries < 1500 && !found.equals(expected); tries++) {
-      Thread.sleep(10);
-      found = String.join(",", rows(sql, query));
-    }
-    assertThat(found).as(query).isEqualTo(expected);
   }
 }

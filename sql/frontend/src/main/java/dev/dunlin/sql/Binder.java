@@ -10,6 +10,7 @@ import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.grammar.SqlParser.AccessContext;
+import dev.dunlin.sql.grammar.SqlParser.AlterTableContext;
 import dev.dunlin.sql.grammar.SqlParser.ConnectorContext;
 import dev.dunlin.sql.grammar.SqlParser.CopyContext;
 import dev.dunlin.sql.grammar.SqlParser.CreateTableContext;
@@ -146,6 +147,9 @@ public final class Binder {
       case SubscribeContext subscribe -> Sources.subscribe(subscribe, binding);
       case CreateTableContext table when table.query() != null ->
           new TableBinder(table, binding).bindAs();
+      case AlterTableContext alter ->
+          PrimaryKeys.added(alter, binding)
+              .orElseGet(() -> new Statement.Define(Definitions.bind(alter, binding)));
       case DefinitionContext definition ->
           new Statement.Define(Definitions.bind(definition, binding));
       case AccessContext access ->

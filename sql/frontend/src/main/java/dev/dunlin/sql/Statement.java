@@ -30,8 +30,13 @@ public sealed interface Statement {
   /** CREATE or DROP. Whether the name is taken, or missing, is checked when it is applied. */
   record Define(Definition definition) implements Statement {}
 
-  /** CREATE TABLE AS. */
-  record CreateAs(Definition.Create create, Query rows) implements Statement {}
+  /**
+   * CREATE TABLE AS.
+   *
+   * @param addsKey whether it stands for ADD PRIMARY KEY, and takes the place of the table that it
+   *     reads
+   */
+  record CreateAs(Definition.Create create, Query rows, boolean addsKey) implements Statement {}
 
   /** A statement whose rows a COPY or a cursor can carry. */
   sealed interface Source extends Statement {}

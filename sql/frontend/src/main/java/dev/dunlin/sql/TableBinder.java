@@ -1,7 +1,6 @@
 package dev.dunlin.sql;
 
 import dev.dunlin.core.Field;
-import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.expr.Casts;
 import dev.dunlin.expr.Expr;
@@ -29,7 +28,6 @@ import dev.dunlin.sql.query.QueryBinder;
 import dev.dunlin.sql.query.Range;
 import dev.dunlin.sql.query.Scope;
 import dev.dunlin.sql.query.SequenceNames;
-import dev.dunlin.sql.relational.Equality;
 import dev.dunlin.sql.relational.FailingConstants;
 import dev.dunlin.sql.relational.Flow;
 import dev.dunlin.sql.relational.Symbols;
@@ -90,13 +88,15 @@ final class TableBinder {
     if (fields.isEmpty()) {
       throw Errors.unsupported(node.name(), "a table with no columns");
     }
-    List<Integer> key = key();
-    key.forEach(place ->
-        fields.set(place, new Field(fields.get(place).name(), fields.get(place).type(), false)));
+    List<Integer> key = PrimaryKeys.placesOf(keyNames, fields, keyClause);
     Relation.Table table =
         withChecks(
             new Relation.Table(
-                Relation.UNASSIGNED, name, List.copyOf(fields), key, List.copyOf(defaults)));
+                Relation.UNASSIGNED,
+                name,
+                PrimaryKeys.notNull(key, fields),
+                key,
+                List.copyOf(defaults)));
     return node.tableOptions() == null
         ? table
         : TableSettings.of(node.tableOptions()).applyTo(table);
@@ -126,7 +126,9 @@ final class TableBinder {
             Relation.UNASSIGNED, name, List.copyOf(fields), List.of(), List.copyOf(defaults));
     Definition.Create create = new Definition.Create(table, node.ifNotExists() != null);
     new SequenceNames(binding.catalog()).check(create);
-    return node.NO() != null ? new Statement.Define(create) : new Statement.CreateAs(create, rows);
+    return node.NO() != null
+        ? new Statement.Define(create)
+        : new Statement.CreateAs(create, rows, false);
   }
 
   /** An inferred precision would round or refuse later rows, so only a declared one is kept. */
@@ -190,38 +192,9 @@ final class TableBinder {
 
   private void setKey(List<IdentifierContext> columns, ParserRuleContext constraint) {
     if (!keyNames.isEmpty()) {
-      throw Errors.at(
-          constraint,
-          Errors.INVALID_TABLE_DEFINITION,
-          "multiple primary keys for table " + Errors.quote(name) + " are not allowed");
+      throw PrimaryKeys.second(constraint, name);
     }
     keyNames = columns;
     keyClause = constraint;
-  }
-
-  private List<Integer> key() {
-    List<Integer> key = new ArrayList<>();
-    for (IdentifierContext column : keyNames) {
-      String shown = "column " + Errors.quote(Names.of(column));
-      int place = fields.stream().map(Field::name).toList().indexOf(Names.of(column));
-      if (place < 0) {
-        throw Errors.at(
-            keyClause, SqlState.UNDEFINED_COLUMN, shown + " named in key does not exist");
-      }
-      if (key.contains(place)) {
-        throw Errors.at(
-            keyClause,
-            SqlState.DUPLICATE_COLUMN,
-            shown + " appears twice in primary key constraint");
-      }
-      Type type = fields.get(place).type();
-      if (!Equality.isCanonical(type) || type.isJson()) {
-        // Keys are placed and found by their bits, so 1.0 and 1.00 would be two keys.
-        String scale = type.kind() == Type.Kind.NUMERIC ? " with no scale" : "";
-        throw Errors.unsupported(column, "a primary key of type " + type.sqlName() + scale);
-      }
-      key.add(place);
-    }
-    return List.copyOf(key);
   }
 }

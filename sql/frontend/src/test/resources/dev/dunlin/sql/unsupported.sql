@@ -6,7 +6,7 @@ CREATE FUNCTION f() RETURNS int AS $$ SELECT 1; $$ LANGUAGE plpgsql -- CREATE FU
 ALTER TABLE a RENAME CONSTRAINT x TO z -- ALTER TABLE ... RENAME
 ALTER VIEW a OWNER TO z -- ALTER VIEW ... OWNER
 ALTER TABLE a ADD z INT NOT NULL -- with no default
-ALTER TABLE a ADD PRIMARY KEY (x) -- adding a constraint
+ALTER TABLE a ADD CHECK (x > 0) -- adding a constraint
 ALTER TABLE a SET (revision = 'x') -- changing the revision column
 UPDATE a SET x = b.x FROM b RETURNING * -- RETURNING a column of FROM
 TRUNCATE a, b -- TRUNCATE of several tables

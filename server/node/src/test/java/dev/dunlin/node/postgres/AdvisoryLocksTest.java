@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.flywaydb.core.Flyway;
+import org.flywaydb.core.api.configuration.FluentConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -132,10 +133,7 @@ class AdvisoryLocksTest {
         CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT count(*) FROM large;\
         """;
     Files.writeString(scripts.resolve("R__rules.sql"), rules.replace("#", "10"));
-    String guide = Files.readString(Path.of("../../docs/guides/migrations.md"));
-    int table = guide.indexOf("CREATE TABLE flyway_schema_history");
     try (Connection sql = CLUSTER.connect(0)) {
-      run(sql, guide.substring(table, guide.indexOf(';', table)));
       List<CompletableFuture<Integer>> runs =
           IntStream.range(0, 3)
               .mapToObj(node ->
@@ -151,12 +149,28 @@ class AdvisoryLocksTest {
     }
   }
 
+  /** Its baseline's row comes before its table's key. */
+  @Test
+  void flywayTakesOverASchemaThatIsInUse(@TempDir Path scripts) throws Exception {
+    Files.writeString(scripts.resolve("V1__tables.sql"), "CREATE TABLE pay (n INT);");
+    Files.writeString(scripts.resolve("V2__rows.sql"), "INSERT INTO pay VALUES (5);");
+    try (Connection sql = CLUSTER.connect(0)) {
+      run(sql, "CREATE SCHEMA used; CREATE TABLE used.pay (n INT)");
+      var _ = flyway(1, scripts, "used").baselineOnMigrate(true).load().migrate();
+      assertThat(rows(sql, "SELECT type FROM used.flyway_schema_history ORDER BY installed_rank"))
+          .containsExactly("BASELINE", "SQL");
+      assertThat(rows(sql, "TABLE used.pay")).containsExactly("5");
+    }
+  }
+
   private static int migrate(int node, Path scripts) {
+    return flyway(node, scripts, "public").load().migrate().migrationsExecuted;
+  }
+
+  private static FluentConfiguration flyway(int node, Path scripts, String schema) {
     return Flyway.configure()
         .dataSource(CLUSTER.nodes().jdbcUrl(node), "admin", "")
-        .locations("filesystem:" + scripts)
-        .load()
-        .migrate()
-        .migrationsExecuted;
+        .schemas(schema)
+        .locations("filesystem:" + scripts);
   }
 }

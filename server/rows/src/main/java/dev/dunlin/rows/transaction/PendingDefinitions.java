@@ -12,6 +12,7 @@ import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.CommitScope;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Index;
 import dev.dunlin.plan.NamedObject;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -113,6 +114,21 @@ public final class PendingDefinitions {
 
   public List<String> createdNames() {
     return List.copyOf(created.values());
+  }
+
+  /** Whether it has created a table, and cannot have changed that, its grants or indexes since. */
+  public boolean isAsCreated(String table, Catalog whole) {
+    Optional<RelationId> id = visible(whole).find(table).map(Relation::id);
+    return created.containsValue(table)
+        && id.equals(beforeSteps(whole).find(table).map(Relation::id))
+        && created.values().stream()
+            .flatMap(name -> visible(whole).find(name).stream())
+            .noneMatch(other ->
+                other.kind() == Relation.Kind.INDEX && Index.indexedName(other).equals(table))
+        && steps.stream()
+            .allMatch(step ->
+                step.definition() instanceof Definition.ChangeTables
+                    && step.alters().noneMatch(alter -> id.equals(Optional.of(alter.table()))));
   }
 
   public int holderCount() {

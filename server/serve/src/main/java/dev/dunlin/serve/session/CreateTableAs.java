@@ -7,6 +7,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Identity;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
@@ -22,6 +23,9 @@ import java.util.Optional;
  */
 record CreateTableAs(Session session, Writes writes) {
   Result run(Statement.CreateAs statement) throws IOException {
+    if (statement.addsKey()) {
+      return addKey(statement);
+    }
     session.transaction().checkWritable("CREATE TABLE AS");
     Relation.Table wanted = (Relation.Table) statement.create().relation();
     DeferredWrites deferred = session.deferred();
@@ -34,6 +38,34 @@ record CreateTableAs(Session session, Writes writes) {
     session.checkBinding();
     stage(wanted, rows);
     return Result.done(tag(rows));
+  }
+
+  /**
+   * Drops the table and makes it again, so nobody else may have seen it, and it may have nothing
+   * that the new one would lack. The drop is refused if anything reads it.
+   */
+  private Result addKey(Statement.CreateAs statement) throws IOException {
+    session.transaction().checkWritable("ALTER TABLE");
+    Relation.Table keyed = (Relation.Table) statement.create().relation();
+    DeferredWrites deferred = session.deferred();
+    if (!deferred.definitions().isAsCreated(keyed.name())) {
+      throw SqlException.notSupported("adding a primary key to a table that is in use")
+          .withDetail(
+              "Add it in the transaction that creates the table, before any other change of the catalog. Or copy the rows to a new table.");
+    }
+    Batch rows = writes.reads().readForWrite(deferred.overlaid(statement.rows()));
+    if (!rows.isEmpty()
+        && keyed.defaults().stream().anyMatch(each -> Identity.of(each).isPresent())) {
+      throw SqlException.notSupported("adding a primary key to a table with numbered rows")
+          .withDetail("Its serial or identity column would start over. Add the key first.");
+    }
+    session.checkBinding();
+    var _ =
+        deferred
+            .definitions()
+            .add(new Definition.Drop(List.of(keyed.name()), Relation.Kind.TABLE, false, false));
+    stage(keyed, rows);
+    return Result.done("ALTER TABLE");
   }
 
   private static String tag(Batch rows) {

@@ -73,6 +73,10 @@ final class DeferredDefinitions {
     return pending.createdNames();
   }
 
+  boolean isAsCreated(String table) {
+    return pending.isAsCreated(table, session.database().catalog());
+  }
+
   void bindAgainWith(Function<Catalog, Definition> again) {
     binder = again;
   }
