@@ -10,6 +10,7 @@ import dev.dunlin.backup.Restore;
 import dev.dunlin.connect.kafka.ConnectorHost;
 import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.engine.api.Database;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -257,54 +258,75 @@ final class HistoryTest extends CaseTable {
     }
   }
 
-  /**
-   * The rivals stop after they have found no position and no rows, until another has saved both.
-   */
+  /** The nodes' own writer may be too quick for every rival, and then the round is repeated. */
   @Test
   void aFirstSnapshotThatAnotherWriterOvertakesIsNotRecorded() throws Exception {
-    for (int round = 0; round < 8; round++) {
-      CountDownLatch isRecorded = new CountDownLatch(1);
-      List<ConnectorHost> rivals = new ArrayList<>();
-      try (Connection connection = cluster.connect(0);
-          Statement sql = connection.createStatement()) {
-        sql.execute("DROP TABLE IF EXISTS t, h, h_state, g_state CASCADE");
-        for (int node = 0; node < cluster.size(); node++) {
-          Database late = waitingAtRead(4, isRecorded, cluster.database(node));
-          rivals.add(new ConnectorHost(late, new MemoryScratch(() -> false), (_, _) -> {}));
-        }
-        sql.execute(START);
-        isRecorded.countDown();
-        Thread.sleep(300);
-        sql.execute("INSERT INTO t VALUES (2, 20)");
-        await(sql, "SELECT count(*) > 0 FROM h WHERE cause = 'write'");
-        assertThat(rows(sql, "SELECT cause FROM h ORDER BY 1"))
-            .containsExactly("snapshot", "write");
-      } finally {
-        isRecorded.countDown();
-        rivals.forEach(ConnectorHost::close);
-      }
+    for (int round = 0; !overtakesARival(); round++) {
+      assertThat(round).as("rounds in which no rival was overtaken").isLessThan(200);
     }
   }
 
-  /** Only the reads that name the state table count. */
-  private static Database waitingAtRead(int number, CountDownLatch gate, Database database) {
-    AtomicInteger reads = new AtomicInteger();
-    return (Database)
-        Proxy.newProxyInstance(
-            Database.class.getClassLoader(),
-            new Class<?>[] {Database.class},
-            (_, method, arguments) -> {
-              if (method.getName().startsWith("read")
-                  && arguments[0].toString().contains("seen_copies")
-                  && reads.incrementAndGet() == number) {
-                gate.await();
+  private boolean overtakesARival() throws Exception {
+    CountDownLatch isRecorded = new CountDownLatch(1);
+    List<Rival> rivals = new ArrayList<>();
+    try (Connection connection = cluster.connect(0);
+        Statement sql = connection.createStatement()) {
+      sql.execute("DROP TABLE IF EXISTS t, h, h_state, g_state CASCADE");
+      for (int node = 0; node < cluster.size(); node++) {
+        rivals.add(new Rival(cluster.database(node), isRecorded));
+      }
+      sql.execute(START);
+      isRecorded.countDown();
+      List<Rival> overtaken = rivals.stream().filter(rival -> rival.isOvertaken).toList();
+      // A new version would move the position, and so fail a rival's commit for another reason.
+      while (overtaken.stream().anyMatch(rival -> rival.reads.get() == Rival.READ_OF_THE_PUT)) {
+        assertThat(rows(sql, "SELECT cause FROM h")).containsExactly("snapshot");
+      }
+      sql.execute("INSERT INTO t VALUES (2, 20)");
+      await(sql, "SELECT count(*) > 0 FROM h WHERE cause = 'write'");
+      assertThat(rows(sql, "SELECT cause FROM h ORDER BY 1")).containsExactly("snapshot", "write");
+      return !overtaken.isEmpty();
+    } finally {
+      isRecorded.countDown();
+      rivals.forEach(rival -> rival.host.close());
+    }
+  }
+
+  /** A second writer, which stops just before it puts its position into the state table. */
+  private final class Rival {
+    static final int READ_OF_THE_PUT = 4;
+
+    /** Only those that name the state table count. */
+    final AtomicInteger reads = new AtomicInteger();
+
+    final ConnectorHost host;
+
+    /** Whether it stopped while there was no position, so that it has found none. */
+    volatile boolean isOvertaken;
+
+    Rival(Database database, CountDownLatch gate) {
+      InvocationHandler stopping =
+          (_, method, arguments) -> {
+            if (method.getName().startsWith("read")
+                && arguments[0].toString().contains("seen_copies")
+                && reads.incrementAndGet() == READ_OF_THE_PUT) {
+              try (Connection connection = cluster.connect(0);
+                  Statement sql = connection.createStatement()) {
+                isOvertaken = rows(sql, "TABLE h_state").isEmpty();
               }
-              try {
-                return method.invoke(database, arguments);
-              } catch (InvocationTargetException failure) {
-                throw failure.getCause();
-              }
-            });
+              gate.await();
+            }
+            try {
+              return method.invoke(database, arguments);
+            } catch (InvocationTargetException failure) {
+              throw failure.getCause();
+            }
+          };
+      Object late =
+          Proxy.newProxyInstance(
+              Database.class.getClassLoader(), new Class<?>[] {Database.class}, stopping);
+      host = new ConnectorHost((Database) late, new MemoryScratch(() -> false), (_, _) -> {});
+    }
   }
 
   @Test
