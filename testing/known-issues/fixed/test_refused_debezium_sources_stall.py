@@ -2,6 +2,7 @@
 
 import pytest
 from rig import until
+from rig.releases import released_launcher
 from scenes.feed import status
 from scenes.shop import COLUMNS, Shop, before_an_upgrade
 
@@ -37,3 +38,17 @@ def test(cluster, kafka):
 
     cluster.must("DROP SOURCE b_in", "ALTER SOURCE waived_in SET (unchecked = 'transactions')")
     assert until(lambda: cluster.must("TABLE shared") == cluster.must("TABLE waived") == [(1, 2)], 60)
+
+
+@pytest.mark.quick
+def test_one_from_before_format_7_cannot_check_its_database(cluster, kafka):
+    shop = Shop(kafka, kind="postgresql")
+    with before_an_upgrade(cluster, released_launcher("8a6c6b5f")):
+        cluster.must(f"CREATE TABLE a {COLUMNS}")
+        kafka.source("a", "shop.public.a", "debezium")
+        shop.commit(1, "a", "c", 1)
+        assert until(lambda: status(cluster, "a_in")[1] == 1, 60)
+    shop.commit(2, "a", "u", 2)
+    await_stall(cluster, "a_in", 1, "the option connector")
+    assert cluster.must("TABLE a") == [(1, 1)]
+    assert cluster.must("TABLE a_in_rejects") == []
