@@ -50,6 +50,7 @@ def cluster(folder: Path, options: argparse.Namespace) -> Iterator[str]:
         dunlin(
             *("cluster", "start", "--dir", folder, "--port", options.port),
             *("--nodes", options.nodes, "--cores-per-node", options.cores_per_node),
+            *("--nodes-per-shard", options.nodes_per_shard),
             *("--memory-per-node", f"{options.heap_mb}m"),
             f"--java-option=-Xms{options.heap_mb // 2}m",
         )
@@ -106,6 +107,7 @@ def parser_of(description: str | None, seconds: int) -> argparse.ArgumentParser:
         ("quiet", 12, "seconds between the steps"),
         ("nodes", 5, "of each cluster"),
         ("cores-per-node", 6, "as for cluster start"),
+        ("nodes-per-shard", 1, "the same. With 3 there are spares, and from nine nodes on witnesses"),
         ("heap-mb", 14_000, "of each node"),
         ("port", 6432, "of the first node"),
         ("seed", 1, "of the data"),

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import tempfile
 import time
+import urllib.request
 from pathlib import Path
 
 from live_load import DUNLIN, ROOT, Span, cluster, dunlin, live_waits, parser_of, tollgate
@@ -38,6 +39,15 @@ def restart(folder: Path, node: int, how: signal.Signals, launcher: list[str], a
         time.sleep(1)
 
 
+def layout(addresses: list[str]) -> str:
+    spares = 0
+    for address in addresses:
+        with urllib.request.urlopen(f"http://{address}/metrics", timeout=30) as metrics:
+            spares += any(line.startswith(b"dunlin_spare_lag_seconds") and b"NaN" not in line for line in metrics)
+    wide = dunlin("sql", "--connect", addresses[0], "-c", "COPY (SELECT count(witnesses) FROM dunlin.shards) TO STDOUT")
+    return f"{spares} nodes run a spare, and {wide.split()[0]} shards have witnesses"
+
+
 def main() -> None:
     options = parser_of(__doc__, seconds=600).parse_args()
     addresses = [f"127.0.0.1:{options.port + node}" for node in range(options.nodes)]
@@ -56,6 +66,7 @@ def main() -> None:
             since = time.time()
             time.sleep(options.quiet)
             steps["before"] = (since, time.time())
+            print(f"before: {layout(addresses)}")
             for title, node, how, launcher in moves:
                 start = time.time()
                 restart(folder / "nodes", node, how, launcher, addresses[node])
@@ -66,6 +77,7 @@ def main() -> None:
             time.sleep(options.quiet)
             steps["the level is raised"] = (start, time.time())
             steps["all steps"] = (steps["before"][1], time.time())
+            print(f"after: {layout(addresses)}")
             verdict = load.wait()
         for title, span in steps.items():
             print(f"{title}, {span[1] - span[0]:.0f} s: {live_waits(trace, [span])}")
