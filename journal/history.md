@@ -37,6 +37,11 @@ Four nodes shared four cores with a test run, on a busy machine, once each. The 
 
 So one writer records about 8,000 changes a second there. It reads each key of both tables before it writes, and waits for each commit. To send small deliveries with no read of the history, and to overlap them, are the next steps if that is too slow.
 
+## Under faults
+
+`dunlin chaos` keeps a history of a view that two clients replace all through the run. Its rows must be just the changes that a subscriber was given, each with the right old row, and DuckDB checks that subscriber. A gap counts as a breach there.
+The simulator runs no connectors, so it has no history.
+
 ## Authors
 
 A definition takes its views' ids when it is logged, long before they go live, and a prepared commit does too. So `Signatures` maps those ids to the author and the command's time, and no build has to carry them.

@@ -30,6 +30,7 @@ class ChaosCommandTest {
     assertThat(run.out())
         .containsPattern("SAVED_IS_KEPT +held")
         .containsPattern("RESULTS_EQUAL_RECOMPUTATION +held")
+        .containsPattern("HISTORY_HAS_EACH_CHANGE_ONCE +held")
         .containsPattern("RECOVERS_UNAIDED +held");
     assertThat(folder).isEmptyDirectory();
     assertThat(

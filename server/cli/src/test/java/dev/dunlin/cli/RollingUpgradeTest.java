@@ -158,7 +158,9 @@ class RollingUpgradeTest {
         || !sql(0, "EXPLAIN " + lookup).toString().contains("backwards")) {
       traffic.check(address(0));
     }
-    assertThat(sql(0, renewed)).contains("above", "before").doesNotContain("after", "fragile", "untouched", "v");
+    assertThat(sql(0, renewed))
+        .contains("above", "before")
+        .doesNotContain("after", "fragile", "untouched", "v");
     for (String view : List.of("before", "mixed", "after")) {
       assertThat(sql(1, "SELECT reversed FROM " + view)).containsExactly("ed!", "yx!");
     }

@@ -53,6 +53,7 @@ public final class Checker {
             .map(table -> new Ledger(table, history, verdicts))
             .toList();
     new ResultCheck(history, checker.queryVersions, verdicts).compare(ledgers);
+    HistoryCheck.run(history, verdicts);
     checker.checkWrites();
     checker.checkForgotten();
     checker.checkReads();

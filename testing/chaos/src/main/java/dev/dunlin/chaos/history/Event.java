@@ -78,6 +78,10 @@ public sealed interface Event {
       List<List<Long>> rows)
       implements Event {}
 
+  /** The table of a history sink, once it had recorded every version up to {@code through}. */
+  record HistoryRead(Query view, long at, long through, List<ViewChange> changes)
+      implements Event {}
+
   /** A view was created or dropped, and then a node was asked whether it exists. */
   record Probe(int node, String view, long at, boolean wasCreated, boolean exists)
       implements Event {}

@@ -10,6 +10,7 @@ public enum Promise {
   VERSIONS_ONLY_RISE("P2", "reads and versions"),
   RESULTS_EQUAL_RECOMPUTATION("P2", "results"),
   NO_GAP_OR_REPEAT("P2", "changes"),
+  HISTORY_HAS_EACH_CHANGE_ONCE("P2", "changes"),
   VIEWS_CHANGE_EVERYWHERE("P3", "definitions and labels"),
   COLUMNS_CHANGE_EVERYWHERE("P3", "reads"),
   GRANTS_HOLD_EVERYWHERE("P3", "rights"),

@@ -145,6 +145,16 @@ public final class Load implements AutoCloseable {
           Promise.RECOVERS_UNAIDED,
           "these subscribers never reached version " + last + ": " + behind.get());
     }
+    Client historian =
+        () -> {
+          try (Session session = new Session(stage, "historian", random)) {
+            Historian.read(stage, session, last.get());
+          }
+        };
+    if (!launch("historian", historian).join(Patience.LIMIT)) {
+      stage.recorder.breach(
+          Promise.RECOVERS_UNAIDED, "the history sink never reached version " + last);
+    }
     // Its waits for the two followers have limits of their own.
     if (!launch("last-lists", lists::finish).join(Patience.LIMIT.multipliedBy(3))) {
       stage.recorder.breach(
@@ -184,6 +194,7 @@ public final class Load implements AutoCloseable {
           session.define(query.create(query.sqlName()));
         }
       }
+      Historian.create(session);
       lists.createRelations(session);
       Teller.createTables(session);
     }
