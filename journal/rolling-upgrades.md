@@ -20,8 +20,16 @@ Every release up to 0.8 refused any other, so an upgrade stopped all nodes. [Kee
 | | **Each of membership's messages starts with it** | It replaced their format's number, so it costs nothing |
 | a changed function | A `Meaning` for the thread | Views of two levels share operators and threads |
 | | **A new name, which the binder picks** | A view keeps the old results until it is replaced |
+| who replaces such a view | Its owner, as was first built | Nobody knows which of 3,000 views call a function, and a one-off query would disagree with them for good |
+| | **The cluster, by an ordinary replace** | Subscribers get the difference, and a replace that would bring errors is refused |
+| which views | All of an older plan version | That is the rebuild that this design was to end |
+| | Those whose text binds differently at the two levels | It needs no list, but binds all old views twice in each routing term, and misses a fix of an operator |
+| | **Those that the level lists, by a test of the plan** | Its author must not forget it |
 
 The roster alone keeps an old process from acting. The mark in the folder is for the cases in which the roster is lost or goes back, as in a salvage.
+
+Those replaces go one at a time, since each doubles a view's state, and they do not wait for users' builds, which may never pause. A view that may be wrong is suspended by the `Upgrade` record itself: its rebuild could otherwise share a damaged operator with one that is not yet suspended.
+Level 9 lists no view. Its one candidate was the oldest window over a pre-aggregated join, which mends itself as that window leaves.
 
 ## What was found on the way
 
@@ -34,6 +42,7 @@ The roster alone keeps an old process from acting. The mark in the folder is for
 The simulator has one build, so its two releases differ only in the levels that they claim. It raises the floor from 8 to 9, with the catalog at 9 all along. That tests the roster's part amid faults. The catalog's part needs a tenth level, which only the second build has. With that build's classes on the simulator's class path, seeds 7000 to 7023 each raised the catalog to level 10 amid crashes, partitions, pauses and old disks, and none failed. CI does not repeat that.
 
 That build was to be a patch file. But a patch breaks when a line near it moves, so it is a list of short anchors with their replacements. Only the edited classes are compiled, which takes seconds, and they come first on the class path.
+In that build, views and an index that call one function get new answers, and those that call another count as damaged. A subscriber of the first kind must get the difference, and one of the second the suspension.
 The changed message is membership's. The engine's messages take the same gate from the roster, but no edit tries one.
 
 Golden files of messages were meant to be samples from the simulator. But messages have no common reader, and any change of timing would move the samples. So that file lists the calls of `WireWriter` in the bytecode, which covers every writer and depends on no run.

@@ -29,4 +29,14 @@ Each model is a transaction of its own, so `alerts` is rebuilt once for each cha
 
 The catalog already gives such a name to one session, hides it, leaves it out of backups, and frees it when its node goes. The price is a change of the catalog for each lock, so locks need the right to create views.
 
-We had guessed that locks were all that Flyway lacked. It also sends `SET ROLE` with its own user, which is now accepted, and adds its table's primary key by `ALTER TABLE`. That would change where rows are placed, so the guide has users create the table.
+We had guessed that locks were all that Flyway lacked. It also sends `SET ROLE` with its own user, which is now accepted, and adds its table's primary key by `ALTER TABLE`. At first the guide had users create that table, since a key changes where rows are placed.
+
+## A key that comes after its table
+
+| option | verdict |
+|---|---|
+| accept the `ALTER` and enforce nothing | duplicates in silence |
+| move any table's rows to their new places | a new protocol, under views and writers |
+| **drop and make the table again, if this transaction has created it** | both steps existed, and nobody else can have seen it |
+
+The rows are copied as by `CREATE TABLE AS`, since Flyway inserts its baseline before the key. What the copy would lose is refused: a grant, an index, a reader, another change, or a counter that has given numbers.

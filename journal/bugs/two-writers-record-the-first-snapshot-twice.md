@@ -9,4 +9,4 @@ The later put then read the position that the other writer had saved meanwhile, 
 
 **Fix.** After that put, the first commit checks that there is still no position. From then on the put's own guard holds.
 
-**Test.** `HistoryTest.aFirstSnapshotThatAnotherWriterOvertakesIsNotRecorded` stops a writer between its reads. It failed without the fix.
+**Test.** `HistoryTest.aFirstSnapshotThatAnotherWriterOvertakesIsNotRecorded` stops a writer between its reads. It repeats until a writer has stopped there with no position, and holds the next version back until that writer has tried to commit. Without the fix it failed in three runs of three.
