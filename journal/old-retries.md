@@ -11,7 +11,7 @@ a backup of format 7 hid a swap of two columns' names, and a Java client with no
 | A transaction under a key that format 5 registered | `72000`, at its first write | `Format5Transaction`, which ran it and compared its counts |
 | A Java client with no stamp | `0A000` | `TableAliases`, and the request for causes |
 
-**Tests.** `FailedRepeatsTest.oneFromFormat7ReturnsNoRows`, `Format7Test`, `UnboundRepeatsTest.norIsOneThatFormat5HasSaved` and `RestoredClientTest`.
+**Tests.** `FailedRepeatsTest.oneFromFormat7ReturnsNoRows`, `Format7Test`, `UnboundRepeatsTest.norIsOneThatFormat5HasSaved` and `RestoredClientTest`. `test_refused_debezium_sources_stall.py` upgrades sources of the real 0.6 and 0.7.
 
 ## What stays, and why
 
@@ -26,4 +26,11 @@ These simpler refusals were weighed by reading, and none was built:
 | Forget old outcomes at the upgrade, and ask only for traces | Named writes wait for that sweep, and a backup can bring such outcomes back. All shards must still be asked |
 
 `UserFunctions.checkHasNoRival` stays for the same reason. Without it, a call of a function of format 7 that has a built-in one's name gives [the built-in one's value](bugs/built-in-function-replaces-a-users.md), with no error.
-Both can go when those formats need no longer open.
+To refuse every call of such a name would be shorter, but would stop `lower(text)` in a cluster that has its own `lower(int)`, which works under 0.8.
+
+So both were looked at twice, and both serve stored data rather than old programs: the outcomes and traces that format 4 left in shards and backups, and functions in the catalog. Each is already a plain refusal. They can go when those formats need no longer open.
+
+## Where the readers are
+
+One package for all readers of old formats would have to be imported by the lowest modules and import the highest. So a module has its own package `legacy` for those that need only public classes.
+The other readers stay beside the code that they extend, and [the formats](../docs/internals/formats.md#readers-of-old-formats) list them. They work on their packages' private classes, such as a checkpoint's deltas and the node's disks. A move would make those public, and tie the two packages in a cycle.

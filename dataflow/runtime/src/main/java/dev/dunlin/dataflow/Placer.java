@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.dataflow.legacy.Format4Stages;
 import dev.dunlin.dataflow.match.CompiledExpression;
 import dev.dunlin.dataflow.match.CompiledExpressions;
 import dev.dunlin.dataflow.normal.FilterProject;

@@ -11,6 +11,7 @@ import dev.dunlin.expr.function.NumericTypes;
 import dev.dunlin.expr.function.Resolution;
 import dev.dunlin.expr.function.ZonedFunctions;
 import dev.dunlin.expr.kernel.Comparison;
+import dev.dunlin.expr.legacy.OldTypes;
 import dev.dunlin.expr.value.Ctype;
 import dev.dunlin.expr.value.Floats;
 import dev.dunlin.expr.value.Integers;

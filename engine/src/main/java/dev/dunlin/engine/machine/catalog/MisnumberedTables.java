@@ -2,7 +2,7 @@ package dev.dunlin.engine.machine.catalog;
 
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.dataflow.Format4Stages;
+import dev.dunlin.dataflow.legacy.Format4Stages;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.plan.Definition;

@@ -9,7 +9,7 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.dataflow.Format4Stages;
+import dev.dunlin.dataflow.legacy.Format4Stages;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;

@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow;
+package dev.dunlin.dataflow.legacy;
 
 import dev.dunlin.plan.Relation;
 
@@ -21,7 +21,7 @@ public final class Format4Stages {
     ScopedValue.where(ARE_KEPT, cameFromFormat4).run(planning);
   }
 
-  static boolean areKeptFor(int planVersion) {
+  public static boolean areKeptFor(int planVersion) {
     return planVersion == Relation.View.FIRST_PLAN_VERSION && ARE_KEPT.orElse(false);
   }
 }

@@ -1,4 +1,4 @@
-package dev.dunlin.expr;
+package dev.dunlin.expr.legacy;
 
 import dev.dunlin.core.Type;
 import java.util.function.Supplier;
@@ -21,7 +21,7 @@ public final class OldTypes {
     return type.equals(Type.CIDR) || type.equals(Type.arrayOf(Type.CIDR));
   }
 
-  static boolean apply() {
+  public static boolean apply() {
     return APPLY.orElse(false);
   }
 }

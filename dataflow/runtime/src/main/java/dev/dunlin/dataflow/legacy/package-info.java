@@ -1,0 +1,2 @@
+/** What only the views of release 0.4 need. */
+package dev.dunlin.dataflow.legacy;
