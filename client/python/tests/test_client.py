@@ -170,7 +170,9 @@ def test_a_later_program_and_a_lookup_follow_a_migration(db, migration):
 @pytest.mark.parametrize("relation", ["pay", "copied", "totals"])
 def test_a_copy_and_a_lookup_follow_a_retention(db, relation):
     run(db, "CREATE TABLE pay (id INT PRIMARY KEY, card INT, at TIMESTAMPTZ)")
-    run(db, "INSERT INTO pay VALUES (1, 7, now() - interval '2 days'), (2, 7, now()), (3, 8, now() - interval '2 days')")
+    run(
+        db, "INSERT INTO pay VALUES (1, 7, now() - interval '2 days'), (2, 7, now()), (3, 8, now() - interval '2 days')"
+    )
     run(db, "CREATE MATERIALIZED VIEW copied AS SELECT card FROM pay")
     run(db, "CREATE MATERIALIZED VIEW totals AS SELECT card, count(*) FROM pay GROUP BY card")
     follower = Follower(db, relation)

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The stored plan of an earlier release may hold a mistake of that release's binder, so such a view
- * is rebuilt from its text. So is one that needs a mask since a revoke. A live one whose
- * answers a level has changed is replaced from its text.
+ * is rebuilt from its text. So is one that needs a mask since a revoke. A live one whose answers a
+ * level has changed is replaced from its text.
  */
 final class OldViews {
   private final Environment environment;

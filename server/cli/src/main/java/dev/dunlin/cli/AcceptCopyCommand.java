@@ -43,6 +43,7 @@ final class AcceptCopyCommand implements Callable<Integer> {
   @Option(names = "--force", description = "Even if the node had not been stopped in order.")
   private boolean force;
 
+  /** {@code RestoreCommand.expires} says why it is off, and when to use it. */
   @Option(names = "--expire", description = RestoreCommand.EXPIRE_HELP)
   private boolean expires;
 

@@ -38,6 +38,11 @@ final class BackupOptions {
       defaultValue = "127.0.0.1:" + ClusterOptions.PORT_DEFAULT)
   private List<Address> contacts = List.of();
 
+  /**
+   * The speed then grows with the cluster. It is off because the keys to S3 would go to every node
+   * unasked, and a folder is seldom shared. Turn it on wherever the nodes may reach the place, and
+   * once a backup takes minutes. See journal/incremental-backups.md.
+   */
   @Option(
       names = "--by-nodes",
       description =

@@ -36,6 +36,11 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(names = "--backup", paramLabel = "NUMBER_OR_ID", description = "Default: the newest.")
   private Optional<String> backup = Optional.empty();
 
+  /**
+   * Saves a statement for each table, and the disk that the tables would grow by meanwhile. It is
+   * off because an old backup would lose all its rows at once. Turn it on if the backup is recent,
+   * or its old rows are not wanted. See journal/bugs/restore-expires-its-rows.md.
+   */
   @Option(names = "--expire", description = EXPIRE_HELP)
   private boolean expires;
 

@@ -15,6 +15,11 @@ import java.util.concurrent.CompletableFuture;
  * the folder has changed, so that release can still open it.
  */
 final class Format5Check {
+  /**
+   * Lets such a folder start. It is off because the tables may hold each other's rows. Turn it on
+   * for one start if no earlier copy is left, and load those tables again. There is no gain to
+   * measure. See journal/bugs/start-serves-mixed-tables.md.
+   */
   static final String ACCEPT_PROPERTY = "dunlin.acceptMixedTables";
 
   private Format5Check() {}

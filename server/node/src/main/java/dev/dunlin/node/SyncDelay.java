@@ -10,7 +10,8 @@ import java.util.Optional;
  * names a file, and while that exists, each sync takes longer by the milliseconds that it holds.
  *
  * <p>It gains nothing, and is off because it looks for that file at every sync, by a cost that was
- * not measured. Turn it on only in fault tests. It has no journal entry.
+ * not measured. Turn it on only in fault tests. journal/last-comparisons-of-format-7.md has such a
+ * run.
  */
 final class SyncDelay {
   private static final Optional<Path> FILE =

@@ -23,6 +23,11 @@ import java.util.stream.Stream;
 
 /** Binds the limits of a role, and the protection of a view from them. */
 final class LimitBinder {
+  /**
+   * Keeps a view running though its owner is over her share. It is off because an overload that
+   * such a view causes slows all others. Turn it on for the rules that must never stop. There is no
+   * gain to measure. See journal/shares.md.
+   */
   private static final String PROTECTED = "protected";
 
   private LimitBinder() {}

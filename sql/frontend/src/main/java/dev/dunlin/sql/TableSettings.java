@@ -40,6 +40,12 @@ record TableSettings(Map<String, TableOptionContext> byName) {
   static final String EVENT_TIME = "event_time";
   static final String RETENTION = "retention";
   static final String TIMEZONE = "timezone";
+
+  /**
+   * Keeps the rows that have passed the retention. It is off because the table then only grows. A
+   * restore turns it on, and so may anyone who needs old rows for a while. There is no gain to
+   * measure. See journal/bugs/restore-expires-its-rows.md.
+   */
   static final String EXPIRY_PAUSED = "expiry_paused";
 
   private static final long RETENTION_MAX = 100 * 366 * Timestamps.DAY;

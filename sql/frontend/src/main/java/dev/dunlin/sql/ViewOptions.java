@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a view's WITH clause. */
 final class ViewOptions {
+  /**
+   * With skip, a view holds no row in error, so a user who may read only the view gets the plan of
+   * an administrator for her lookups. It is off because a rule would then miss such a row in
+   * silence. Choose it for a view that serves lookups, and watch its error_rows. See
+   * journal/lookups-for-all-users.md.
+   */
   private static final String ON_ERROR = "on_error";
 
   private ViewOptions() {}

@@ -340,7 +340,9 @@ final class ViewChanges implements CatalogEdit.Builds {
   private CatalogVersion resume(long ticket, Definition.Replace replace, CatalogVersion catalog) {
     try {
       PlainViews.checkAllFit(replace, catalog);
-      return ticket < 0 || postponed.has(ticket) ? begin(ticket, replace.views(), catalog) : catalog;
+      return ticket < 0 || postponed.has(ticket)
+          ? begin(ticket, replace.views(), catalog)
+          : catalog;
     } catch (SqlException outdated) {
       return catalog;
     }

@@ -58,6 +58,10 @@ public enum Option {
   DATABASE_SSL_MODE(Use.SOURCE, "prefer", "verify-full"),
   DATABASE_SSL_CA(Use.SOURCE),
   DATABASE_TABLE(Use.SOURCE),
+  /**
+   * Ends a stall for a change of the upstream table. It is unset because the rows here may then
+   * differ from that table's. Set it once they have been mended. See journal/debezium-refusals.md.
+   */
   ACCEPT_TABLE(Use.ALTERED_SOURCE, "true"),
   UNCHECKED(Use.SOURCE),
   /** Only formats 7 and 8 wrote it, and nothing reads it. */
@@ -79,7 +83,13 @@ public enum Option {
   PAUSED(Use.SINK, "true", "false"),
   KEY(Use.STATEMENT),
   SNAPSHOT(Use.STATEMENT, "true", "false"),
-  /** It is logged as the version up to which changes may be skipped. */
+  /**
+   * Lets a stalled sink go on with a snapshot. It is unset because a row that came and went in the
+   * gap is then never sent. Set it once that loss is accepted. See
+   * journal/bugs/sink-skips-changes-after-a-long-stall.md.
+   *
+   * <p>It is logged as the version up to which changes may be skipped.
+   */
   ACCEPT_GAP(Use.STATEMENT, "true"),
   URL(Use.STATEMENT),
   AUTHORIZATION(Use.STATEMENT),
