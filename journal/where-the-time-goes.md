@@ -228,3 +228,13 @@ The limit is still about 40 ms. A typical epoch is now as quick as the release's
 
 The simulator had none of this. Its machines have CPU to spare, so its spares are always level with their owners. It showed a kill costing 65 ms.
 We were wrong to put a new rule for hand-overs on real machines after only scripted tests. The next step is a simulation in which nodes share starved machines, and only then another run.
+
+# On starved machines
+
+## The question for 120 nodes, a third time
+
+Which of the stalls above are left once hand-overs are rare, and does each later fix remove the stall that it was made for? Is the result then better than the release, with the same faults at the same time?
+
+**Why one machine cannot tell.** Each of those stalls came from hosts that starve some machines and not others, and neither the simulator nor one machine had shown it.
+
+**Smallest cluster.** 15 machines of 8 cores and a generator for each build. The machines are given back between runs.
