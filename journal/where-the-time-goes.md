@@ -238,3 +238,30 @@ Which of the stalls above are left once hand-overs are rare, and does each later
 **Why one machine cannot tell.** Each of those stalls came from hosts that starve some machines and not others, and neither the simulator nor one machine had shown it.
 
 **Smallest cluster.** 15 machines of 8 cores and a generator for each build. The machines are given back between runs.
+
+## What the 120 showed, side by side
+
+`4767b1d72` and the release ran at the same time, each on 15 machines of its own, with the same draws of faults. Both had right answers. The release's first try failed while it made the views.
+
+```sh
+machine.sh generate run --rate 225000 --writers 120 --batch 50ms --history 0 --cards 1500000 --ramp 60s --warm-up 45s --for 170s --seed 70312 --expect-faults
+machine.sh faults $START 70313 starve@55 freeze@100 kill@125
+```
+
+| ms, over the whole run | the release | `4767b1d72` |
+|---|---|---|
+| revision to result: p50, p99, p99.9 | 400, 4,476, 22,656 | **300, 882, 2,742** |
+| acknowledgment: p50, p99 | 298, 2,876 | 249, 625 |
+| refused | 0.38% | nothing |
+| the last subscriber's p99 in the worst 5 s of the starving; of the freeze; of the kill | 3,294; 6,596; 29,068 | 1,554; 4,996; 3,103 |
+
+**That is the first sustained run through these faults,** so takeover stays the default. Nothing but the rare hand-overs, and the commit without the leader's sync, had changed since the run that stalled. The hosts were also quieter: they took 3% of the median machine, and 43% of the worst.
+Five machines still had 89% of the tails' time, and a node used 0.40 to 0.45 cores.
+
+## The question for 800 nodes
+
+What breaks with three hops and 266 shards, and what does a kill of 40 nodes during a replace cost?
+
+**Why fewer machines cannot tell.** 120 nodes have two hops, and a kill there takes two owners, where here it takes 13 and some of their spares.
+
+**Smallest cluster.** Eight nodes kept a machine of 8 cores 61% busy, so ten would not fit. It takes 100 machines, which is the customer's one core for a node, and five for the generators.
