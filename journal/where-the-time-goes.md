@@ -265,3 +265,21 @@ What breaks with three hops and 266 shards, and what does a kill of 40 nodes dur
 **Why fewer machines cannot tell.** 120 nodes have two hops, and a kill there takes two owners, where here it takes 13 and some of their spares.
 
 **Smallest cluster.** Eight nodes kept a machine of 8 cores 61% busy, so ten would not fit. It takes 100 machines, which is the customer's one core for a node, and five for the generators.
+
+## What the 800 showed
+
+**The cluster collapsed with no fault of ours,** so the kill measured nothing, and the answers were not checked. It was the same build, on machines of which the median one was 48% idle.
+
+```sh
+machine.sh generate run --scenario churn --change-every 5s --rate 1500000 --writers 800 --batch 50ms --history 0 --ramp 80s --warm-up 40s --for 130s --seed 70322 --expect-faults
+```
+
+The ramp already had a p99 of 1.5 to 7.9 s. Ten seconds into the full rate, versions stopped for 70 s, and the cluster had not caught up when we ended the run three minutes later. The logs show one chain.
+
+1. One host took 61% of its machine. The spares there rested, and its owners were marked slow.
+2. That machine's eight nodes missed the answers to their pings, and so had five sound nodes voted out. Each counted as a witness of its own.
+3. One of those owned a shard, which went to a resting spare on the starved machine. That began a routing term.
+4. The new owner's replay of 38 epochs took 43 s, with a view's build in it, and everybody waited.
+5. Meanwhile 38 owners were marked slow in one roster, and most nodes ran out of memory for recent changes.
+
+Among 15 machines such a host and such a coincidence are rare. Among 100 they came within two minutes. We should also have run changes of views on 120 nodes first, at a seventh of the cost.
