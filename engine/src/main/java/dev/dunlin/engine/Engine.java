@@ -31,6 +31,7 @@ import dev.dunlin.overlay.Awaited;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
+import dev.dunlin.overlay.Shard;
 import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,6 +206,11 @@ public final class Engine {
     Map<ShardId, Long> finished = new TreeMap<>();
     localShards.owned().forEach(localShard -> finished.put(localShard.id(), localShard.finished()));
     return finished;
+  }
+
+  /** The last checkpoint that it knows to be completed. */
+  public long safeCut() {
+    return localShards.catalogHistory().safeCut();
   }
 
   /** How far the shard that it runs as a spare is behind its owner, if any. Any thread may ask. */
@@ -404,14 +410,19 @@ public final class Engine {
     if (seat != null
         && (seat.roster.routing() != roster.routing() || !roster.isServing(seat.self))) {
       endRun();
+    } else if (hasMissedItsReplacement(roster)) {
+      endRunner();
     } else if (guest != null && !guest.lastsInto(roster)) {
       endGuest();
     }
     Optional<Member> self = roster.memberAt(address);
     gateway.events().adopted(roster, self.map(Member::id));
     Optional<NodeId> named = self.filter(member -> member.process() == process).map(Member::id);
+    // Once it has a seat again, it has begun all its work anew, and may be promoted like any other.
     if (named.isPresent()
-        && Terms.areRenewed(roster, new Terms.Loss(named.get(), named.get()), stoodDownUnder)) {
+        && (seat != null
+            || Terms.areRenewed(
+                roster, new Terms.Loss(named.get(), named.get()), stoodDownUnder))) {
       Awaited.explain(roster.awaited()).ifPresent(environment.observer()::log);
       takeSeat(new Seat(named.get(), roster, environment.network()));
     } else {
@@ -425,6 +436,14 @@ public final class Engine {
     overflowed.clear();
     held.forEach(message -> receive(message.from(), message.message().array()));
     lostFrom.forEach(this::linkBroken);
+  }
+
+  /** Whether it is an owner again, and has skipped the rosters in which another had its shard. */
+  private boolean hasMissedItsReplacement(Roster roster) {
+    return seat != null
+        && !seat.ring.ownedBy(seat.self).isEmpty()
+        && roster.routingTerms().hasReplacedSince(seat.self, seat.roster.number())
+        && roster.shards().stream().map(Shard::owner).anyMatch(seat.self::equals);
   }
 
   private void endRun() {

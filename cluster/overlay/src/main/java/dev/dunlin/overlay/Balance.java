@@ -3,6 +3,7 @@ package dev.dunlin.overlay;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
+import dev.dunlin.core.ShardId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -36,6 +37,9 @@ final class Balance {
 
   private final Set<Draft.Group> moving = new HashSet<>();
 
+  /** Those that keep nothing until they can take their place at home. */
+  private final Set<NodeId> homebound = new HashSet<>();
+
   // Most groups need no step, and these show that without a look at every member for each.
   private @Nullable NodeId owningLeast;
   private @Nullable NodeId keepingLeast;
@@ -57,6 +61,8 @@ final class Balance {
       return moving;
     }
     List<Draft.Group> free = draft.groups.stream().filter(group -> !group.splitting).toList();
+    Map<ShardId, List<NodeId>> idleByHome = draft.idleByHome();
+    free.forEach(group -> bringHome(group, idleByHome.getOrDefault(group.id(), List.of())));
     free.forEach(this::bringBackFormer);
     free.forEach(this::goOnWithMove);
     switchOwners(free.stream().filter(moving::contains).toList());
@@ -96,6 +102,33 @@ final class Balance {
   }
 
   /**
+   * Only a replica that is at home can be promoted within a routing term, and a node runs only one
+   * spare. So a node that returns takes the place of the one that has stood in for it.
+   */
+  private void bringHome(Draft.Group group, List<NodeId> idle) {
+    for (NodeId node : idle) {
+      List<NodeId> standIns =
+          group.followers().stream()
+              .filter(
+                  follower -> !draft.livesAt(follower, group) && !follower.equals(group.successor))
+              .filter(follower -> keepsMachinesApart(group, follower, node))
+              .filter(follower ->
+                  draft.crowding(group, follower, node)
+                      <= draft.crowding(group, follower, follower))
+              .toList();
+      if (!standIns.isEmpty()) {
+        homebound.add(node);
+      }
+      standIns.stream()
+          .filter(standIn ->
+              group.isSettled() || (!group.complete.isEmpty() && !group.complete.contains(standIn)))
+          .filter(group::canSpareKeeper)
+          .findFirst()
+          .ifPresent(standIn -> draft.replace(group, standIn, node));
+    }
+  }
+
+  /**
    * A node that has just returned lacks only what was saved in its absence, so it is complete far
    * sooner than a stand-in that is still copying. A former that balancing has moved stays out.
    */
@@ -104,6 +137,7 @@ final class Balance {
       if (interrupted.contains(former) && takers.contains(former) && !group.complete.isEmpty()) {
         group.followers().stream()
             .filter(standIn -> !group.complete.contains(standIn) && !interrupted.contains(standIn))
+            .filter(standIn -> !draft.livesAt(standIn, group))
             .filter(standIn -> keepsMachinesApart(group, standIn, former))
             .filter(group::canSpareKeeper)
             .findFirst()
@@ -262,7 +296,7 @@ final class Balance {
   private boolean mayMove(Draft.Group group, NodeId leaving) {
     return draft.isDraining(leaving)
         || draft.crowding(group, leaving, leaving) > 0
-        || evensOutKept(group, leaving, keepingLeast());
+        || (!draft.livesAt(leaving, group) && evensOutKept(group, leaving, keepingLeast()));
   }
 
   private boolean evensOutKept(Draft.Group group, NodeId giver, NodeId taker) {
@@ -295,7 +329,7 @@ final class Balance {
     int change = draft.crowding(group, leaving, newcomer) - draft.crowding(group, leaving, leaving);
     return draft.isDraining(leaving)
         || change < 0
-        || (change == 0 && evensOutKept(group, leaving, newcomer));
+        || (change == 0 && !homebound.contains(newcomer) && evensOutKept(group, leaving, newcomer));
   }
 
   private boolean keepsMachinesApart(Draft.Group group, NodeId leaving, NodeId newcomer) {

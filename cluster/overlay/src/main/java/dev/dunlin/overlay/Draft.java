@@ -140,6 +140,9 @@ final class Draft {
   /** The owners, where most nodes own nothing and so have more time for one more replica. */
   private final Set<NodeId> busy;
 
+  /** There, how many replicas each machine has yet to complete, so that none gets all copies. */
+  private final Map<String, Integer> copiesByMachine = new HashMap<>();
+
   int nextNodeNumber;
   Histories histories;
   List<NodeId> resting;
@@ -156,6 +159,15 @@ final class Draft {
         roster.hasGuests()
             ? groups.stream().map(Group::owner).collect(Collectors.toSet())
             : Set.of();
+    for (Group group : groups) {
+      group.nodes.stream().filter(node -> !group.complete.contains(node)).forEach(this::countCopy);
+    }
+  }
+
+  private void countCopy(NodeId node) {
+    if (before.hasGuests()) {
+      copiesByMachine.merge(member(node).machine(), 1, Integer::sum);
+    }
   }
 
   int shardsPerNode() {
@@ -194,8 +206,23 @@ final class Draft {
   boolean isAtHome(NodeId node, Group group) {
     return before.hasGuests()
         && before.homeOf(node).id().equals(group.id())
-        && !busy.contains(node)
-        && !before.routingTerms().formerOwners().contains(node);
+        && !busy.contains(node);
+  }
+
+  /** Whether the shard is the node's home because it has kept that, and not by its number. */
+  boolean livesAt(NodeId node, Group group) {
+    return hasHome(node) && before.homeOf(node).id().equals(group.id());
+  }
+
+  private boolean hasHome(NodeId node) {
+    return before.routingTerms().homes().containsKey(node);
+  }
+
+  /** The takers that keep no shard, by the shards at which they {@linkplain #livesAt live}. */
+  Map<ShardId, List<NodeId>> idleByHome() {
+    return takers().stream()
+        .filter(node -> hasHome(node) && kept(node) == 0)
+        .collect(Collectors.groupingBy(node -> before.homeOf(node).id()));
   }
 
   boolean isUp(NodeId node) {
@@ -272,13 +299,14 @@ final class Draft {
     long bestCost = Long.MAX_VALUE;
     for (NodeId node : candidates) {
       long clash = clash(mates, member(node));
-      // By crowding, then formers, then load, then homes, then zones. This runs for every member.
+      // By crowding, then formers, load, homes, copies and zones. This runs for every member.
       long cost =
           ((long) crowding(mates, member(node)) << 56)
               | (group.formers.contains(node) ? 0 : 1L << 48)
-              | ((long) kept(node) << 10)
-              | (isAtHome(node, group) ? 0 : 1L << 9)
-              | (busy.contains(node) ? 1L << 8 : 0)
+              | ((long) kept(node) << 26)
+              | (isAtHome(node, group) ? 0 : 1L << 25)
+              | (busy.contains(node) ? 1L << 24 : 0)
+              | ((long) copiesByMachine.getOrDefault(member(node).machine(), 0) << 8)
               | (group.witnesses.nodes.contains(node) ? 1L << 7 : 0)
               | clash;
       if (cost < bestCost && !group.nodes.contains(node)) {
@@ -292,6 +320,7 @@ final class Draft {
   void replace(Group group, @Nullable NodeId leaving, NodeId newcomer) {
     group.formers.remove(newcomer);
     group.witnesses.noteNewReplica(newcomer);
+    countCopy(newcomer);
     kept.merge(newcomer, group.weight, Integer::sum);
     if (leaving == null) {
       group.nodes.add(newcomer);

@@ -53,7 +53,10 @@ public final class RosterCodec {
             roster.routingTerms().homes(),
             RosterCodec::writeNode,
             (index, to) -> to.writeInt(index))
-        .writeList(roster.routingTerms().formerOwners(), RosterCodec::writeNode)
+        .writeMap(
+            new TreeMap<>(roster.routingTerms().formerOwners()),
+            RosterCodec::writeNode,
+            (number, to) -> to.writeLong(number))
         .writeLong(roster.descent().since())
         .writeList(
             roster.descent().revivals(),
@@ -112,7 +115,7 @@ public final class RosterCodec {
             term,
             in.readLong(),
             new TreeMap<>(in.readMap(each -> new NodeId(each.readInt()), WireReader::readInt)),
-            readNodes(in));
+            new TreeMap<>(in.readMap(each -> new NodeId(each.readInt()), WireReader::readLong)));
   }
 
   private static Descent readDescent(WireReader in) {

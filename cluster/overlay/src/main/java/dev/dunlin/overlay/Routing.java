@@ -1,9 +1,10 @@
 package dev.dunlin.overlay;
 
-import dev.dunlin.core.Lists;
 import dev.dunlin.core.NodeId;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -15,23 +16,29 @@ import java.util.TreeMap;
  *     message of another
  * @param homes where there are guests, the ring index of the shard that each replica kept when the
  *     term began. Not to be changed
- * @param formerOwners those that have given a shard up in this term
+ * @param formerOwners for each node that has given a shard up in this term, the last roster by
+ *     which it did. It may have skipped that, and must not go on as if nobody else had owned the
+ *     shard. Not to be changed
  */
 public record Routing(
-    long term, long requests, SortedMap<NodeId, Integer> homes, List<NodeId> formerOwners) {
+    long term, long requests, SortedMap<NodeId, Integer> homes, Map<NodeId, Long> formerOwners) {
   /** A term in which no node has a home of its own. */
   public static Routing of(long term) {
-    return new Routing(term, term, Collections.emptySortedMap(), List.of());
+    return new Routing(term, term, Collections.emptySortedMap(), Collections.emptySortedMap());
   }
 
-  /** The term that a roster begins. A node is at home with the shard that it runs, if any. */
-  static Routing begunBy(Roster roster) {
+  /**
+   * The term that a roster begins. A node is at home with the shard that it runs, if any. Unless a
+   * shard has split, spares go on with theirs, and the home of an absent node waits for it.
+   */
+  static Routing begunBy(Roster before, Roster roster) {
     if (!roster.hasGuests()) {
       return of(roster.number());
     }
     SortedMap<NodeId, Integer> homes = new TreeMap<>();
     List<Shard> shards = roster.shards();
-    Runners runners = Runners.of(roster.with(shards, of(roster.number())));
+    Routing last = before.shards().size() == shards.size() ? before.routingTerms() : of(0);
+    Runners runners = Runners.of(roster.with(shards, last));
     for (int index = 0; index < shards.size(); index++) {
       homes.putIfAbsent(shards.get(index).owner(), index);
     }
@@ -43,11 +50,22 @@ public record Routing(
         }
       }
     }
-    return new Routing(roster.number(), roster.number(), homes, List.of());
+    for (Member member : roster.members()) {
+      Optional.ofNullable(last.homes.get(member.id()))
+          .ifPresent(index -> homes.putIfAbsent(member.id(), index));
+    }
+    return of(roster.number()).withHomes(homes);
   }
 
   Routing withRequests(long roster, List<NodeId> replaced) {
-    return new Routing(term, roster, homes, Lists.concat(formerOwners, replaced));
+    Map<NodeId, Long> formers = new TreeMap<>(formerOwners);
+    replaced.forEach(node -> formers.put(node, roster));
+    return new Routing(term, roster, homes, formers);
+  }
+
+  /** Whether a node has given a shard up in a roster of this term that came after some other. */
+  public boolean hasReplacedSince(NodeId node, long roster) {
+    return formerOwners.getOrDefault(node, 0L) > roster;
   }
 
   public Routing withHomes(SortedMap<NodeId, Integer> others) {

@@ -59,7 +59,7 @@ public final class Terms {
     // Each owner reports where its log ends, so no spare of the last term may still lead that.
     shards.replaceAll(
         shard -> shard.witnesses().quorum() > 0 ? shard.inTerm(after.number()) : shard);
-    return after.with(List.copyOf(shards), Routing.begunBy(after));
+    return after.with(List.copyOf(shards), Routing.begunBy(before, after));
   }
 
   /** Why the exchanges cannot go on from one roster to the next, in words for the log. */
@@ -112,9 +112,7 @@ public final class Terms {
    * shard or a node's rows. If it finds that it cannot go on, it asks for a new term.
    */
   private static boolean keepsPlace(Roster before, Shard old, Roster after, Shard shard) {
-    // A former owner may have skipped the rosters in which it was none, and take itself to go on.
     return before.hasGuests()
-        && !before.routingTerms().formerOwners().contains(shard.owner())
         && ownsOne(before, old.owner())
         && ownsOne(after, shard.owner())
         && before.homeOf(old.owner()).equals(old)

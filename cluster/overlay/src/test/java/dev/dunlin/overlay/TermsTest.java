@@ -68,14 +68,17 @@ class TermsTest {
   }
 
   @Test
-  void withGuestsASpareTakesItsShardWithinTheRoutingTermButNeverTakesItBack() {
+  void withGuestsAShardGoesToASpareAndBackWithinTheRoutingTerm() {
     Roster start = nextWithGuests(roster(1, Set.of()), List.of(), FIRST, SECOND);
     Shard handed = shard(2, nodes(1, 0, 2), nodes(0, 1, 2), nodes());
     Roster away = nextWithGuests(start, List.of(), handed, SECOND);
     assertThat(terms(away)).containsExactly(3L, 2L, 2L);
     assertThat(away.requests()).isEqualTo(3);
     assertThat(away.homeOf(new NodeId(0))).isEqualTo(away.shards().getFirst());
-    assertThat(nextWithGuests(away, List.of(), FIRST, SECOND).routing()).isEqualTo(4);
+    Routing back = nextWithGuests(away, List.of(), FIRST, SECOND).routingTerms();
+    assertThat(back.term()).isEqualTo(2);
+    assertThat(back.hasReplacedSince(new NodeId(0), 2)).isTrue();
+    assertThat(back.hasReplacedSince(new NodeId(0), 3)).isFalse();
   }
 
   @Test

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** One relation's changes as they reach this node, put in order for its subscribers here. */
 final class Feed {
   /** How long a finished version may be missing while a later one is here. */
-  private static final long GAP_MILLIS_MAX = 10_000;
+  private static final long GAP_MILLIS_MAX = 1_000;
+
+  /** The same while none is. A host may only be slow to pass them on. */
+  private static final long SILENCE_MILLIS_MAX = 10_000;
 
   final RelationId origin;
 
@@ -186,7 +189,8 @@ final class Feed {
       gapAfter = version;
       gapSinceMillis = nowMillis;
       finishedAtGap = finished;
-    } else if (nowMillis - gapSinceMillis > GAP_MILLIS_MAX) {
+    } else if (nowMillis - gapSinceMillis
+        > (early.isEmpty() ? SILENCE_MILLIS_MAX : GAP_MILLIS_MAX)) {
       long gapEnd = early.isEmpty() ? lastVersion : early.firstKey() - 1;
       giveUpThrough(gapEnd < finished ? gapEnd : finishedAtGap - 1);
     }

@@ -32,6 +32,12 @@ final class CheckpointReplica {
    */
   private static final long SUCCESSOR_FIRST_MILLIS = 30_000;
 
+  /**
+   * A node that has failed often returns within this time, with nearly all the files. Its stand-in
+   * copies no history until then, if the log is wide and two replicas are complete.
+   */
+  private static final long RETURN_WAIT_MILLIS = 45_000;
+
   private record Saved(long after, long through, List<EncodedRun> runs) {}
 
   final Chain chain;
@@ -65,6 +71,9 @@ final class CheckpointReplica {
 
   /** While this node is the shard's successor, since when. */
   private OptionalLong successorSinceMillis = OptionalLong.empty();
+
+  /** While it stands in for a node that may soon be back, this paces its copy of history. */
+  private @Nullable Pacer returnWait;
 
   private boolean isKept = true;
   private boolean isMigrating;
@@ -123,6 +132,12 @@ final class CheckpointReplica {
         shard.successor().equals(Optional.of(self))
             ? OptionalLong.of(successorSinceMillis.orElse(host.loop.nowMillis()))
             : OptionalLong.empty();
+    if (!awaitsReturn(roster, shard, self)) {
+      returnWait = null;
+    } else if (returnWait == null) {
+      returnWait = new Pacer(host.loop, (_, _) -> 0);
+      returnWait.pause(RETURN_WAIT_MILLIS);
+    }
     if (!isOwner) {
       writeSaved();
       unsafe.clear();
@@ -134,6 +149,16 @@ final class CheckpointReplica {
       term = new HolderTerm(host, roster, shard, self);
     }
     wake();
+  }
+
+  private static boolean awaitsReturn(Roster roster, Shard shard, NodeId self) {
+    return shard.witnesses().isWide()
+        && shard.complete().size() == shard.group().size() - 1
+        && !shard.complete().contains(self)
+        && shard.successor().isEmpty()
+        && shard.formers().stream()
+            .flatMap(node -> roster.member(node).stream())
+            .anyMatch(former -> !former.isUp() && !former.draining());
   }
 
   /** Starts from all that this node has of a shard that this one was split from. */
@@ -295,6 +320,9 @@ final class CheckpointReplica {
   }
 
   private Pacer historyPacer() {
+    if (returnWait != null && returnWait.waitMillis() > 0) {
+      return returnWait;
+    }
     return successorSinceMillis.isPresent()
             && host.loop.nowMillis() - successorSinceMillis.getAsLong() < SUCCESSOR_FIRST_MILLIS
         ? host.successorCopies

@@ -28,6 +28,9 @@ final class Fetcher {
   /** After a refusal or a bad copy, time for the source to find out and say what it really has. */
   private static final long REST_MILLIS = 100;
 
+  /** A long wait for a turn may end early, when another pacer takes over. */
+  private static final long TURN_CHECK_MILLIS = 1_000;
+
   private static final long NO_REQUEST = 0;
 
   private static final class Copy {
@@ -260,7 +263,7 @@ final class Fetcher {
     if (waitMillis > 0 && !waitingForTurn) {
       waitingForTurn = true;
       host.loop.schedule(
-          waitMillis,
+          Math.min(waitMillis, TURN_CHECK_MILLIS),
           () -> {
             waitingForTurn = false;
             goOn();

@@ -37,7 +37,10 @@ final class CrowdedCluster {
   private Bystander clients;
 
   CrowdedCluster(int nodes, long seed) {
-    int gridWidth = (int) Math.ceil(Math.sqrt(nodes / 3.0));
+    this(nodes, (int) Math.ceil(Math.sqrt(nodes / 3.0)), seed);
+  }
+
+  CrowdedCluster(int nodes, int gridWidth, long seed) {
     console = Console.onSharedCores(nodes, gridWidth, new Sharing(NODES_ON_MACHINE, 8), seed);
     cluster = console.cluster;
     machines = cluster.sharedCores();

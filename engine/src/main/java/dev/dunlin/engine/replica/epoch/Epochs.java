@@ -177,7 +177,7 @@ public final class Epochs {
             Math.max(catalogHistory.safeCut(), catalogHistory.skippedThrough()));
     // A copy may have been opened at a checkpoint that its own log has yet to reach.
     if (start == null
-        || copy.finished() < keptAfter
+        || copy.closed() < keptAfter
         || copy.closed() > log.committedEpoch(copy.id())) {
       return OptionalLong.empty();
     }

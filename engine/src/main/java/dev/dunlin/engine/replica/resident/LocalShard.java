@@ -178,7 +178,8 @@ public final class LocalShard {
   }
 
   void safe(long cut) {
-    worker.safe(cut);
+    // A copy may be behind the cut. If it is promoted, it sends its unfinished epochs again.
+    worker.safe(isMigrating ? Math.min(cut, finished) : cut);
     // Only a migration replica has such deltas. It would save the others if it became the owner.
     while (isMigrating && !unsaved.isEmpty() && unsaved.getFirst().through() <= cut) {
       savedThrough = unsaved.removeFirst().through();

@@ -26,6 +26,7 @@ import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.machine.shard.WorkerThread;
 import dev.dunlin.overlay.Histories;
 import dev.dunlin.overlay.Ring;
+import dev.dunlin.overlay.Runners;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.LsmTree;
 import java.util.Collection;
@@ -335,7 +336,10 @@ public final class LocalShards {
   private List<Shard> toKeepWarm(Ring ring, NodeId self) {
     boolean hearsOfCuts = ring.roster().isServing(self) && !ring.roster().isSlow(self);
     boolean warmsBoth = ring.roster().members().size() > ONE_STANDBY_MEMBERS_MAX;
+    // A guest has the heap and the cores for one shard, and only stands in for a node in any other.
+    Optional<Shard> own = Runners.of(ring.roster()).shardOf(self);
     return ring.keptBy(self).stream()
+        .filter(shard -> own.map(shard::equals).orElse(true))
         .filter(shard -> warmsBoth || shard.standby().equals(Optional.of(self)))
         .filter(shard -> shard.complete().contains(self))
         .filter(shard -> hearsOfCuts && !localShards.containsKey(shard.id()))

@@ -1,6 +1,7 @@
 package dev.dunlin.engine.replica.shadow;
 
 import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
@@ -163,7 +164,7 @@ final class ShardReplica {
             .worker()
             .connectAsCopy(new Output(steps), ring, localShard.closed(), catalogHistory.current());
       }
-      run(steps);
+      run(steps, LEAD_EPOCHS_MAX);
       return;
     }
     readiness.stopped(nowMillis());
@@ -175,6 +176,16 @@ final class ShardReplica {
         localShards.open(localShard);
       }
     }
+  }
+
+  /**
+   * The running copy is about to own its shard, and will then read the log. That may be trimmed far
+   * past a copy that lags, so it first takes all steps that have gathered.
+   */
+  void takeBacklog() {
+    Backlog steps = requireNonNull(source.gather());
+    keepRules(steps);
+    run(steps, Integer.MAX_VALUE);
   }
 
   void startOver(String why) {
@@ -204,9 +215,11 @@ final class ShardReplica {
     }
   }
 
-  private void run(Backlog steps) {
+  private void run(Backlog steps, int leadEpochsMax) {
     steps.dropThrough(localShard.finished());
-    for (Step step = steps.peekLogged(); step != null && isDue(step); step = steps.peekLogged()) {
+    for (Step step = steps.peekLogged();
+        step != null && isDue(step, leadEpochsMax);
+        step = steps.peekLogged()) {
       check(
           step.epoch() == localShard.closed() + 1,
           "a copy got epoch %d after %d",
@@ -255,9 +268,9 @@ final class ShardReplica {
     return !hasHalts() && epoch > localShard.worker().admin().lastLargeEpoch();
   }
 
-  private boolean isDue(Step step) {
+  private boolean isDue(Step step, int leadEpochsMax) {
     return step.epoch()
-        <= Math.min(catalogHistory.current(), localShard.finished() + LEAD_EPOCHS_MAX);
+        <= Math.min(catalogHistory.current(), localShard.finished() + leadEpochsMax);
   }
 
   private void log(String news) {

@@ -125,18 +125,19 @@ public final class ShardReplicas {
    */
   public boolean isBestHeirOf(Shard shard) {
     Placed now = placed;
+    LocalShard copy = runningSpare().map(ShardReplica::localShard).orElse(null);
     return now != null
-        && runningSpare()
-            .filter(replica -> replica.localShard().id().equals(shard.id()))
-            .isPresent()
+        && copy != null
+        && copy.id().equals(shard.id())
         && shard
             .standby()
             .filter(node ->
                 !node.equals(now.self())
-                    && spares
-                        .strainIfRunning(shard.id(), node)
-                        .map(strain -> strain.isFarWorseThan(spares.strain()))
-                        .orElse(true))
+                    && (spares.isBehind(shard.id(), node, copy.finished())
+                        || spares
+                            .strainIfRunning(shard.id(), node)
+                            .map(strain -> strain.isFarWorseThan(spares.strain()))
+                            .orElse(true)))
             .isPresent();
   }
 
@@ -152,6 +153,10 @@ public final class ShardReplicas {
    * owner, it returns what the spare had gathered.
    */
   public Optional<Spare.Inheritance> adopt(Ring ring, NodeId self) {
+    runningSpare()
+        .filter(replica ->
+            ring.ownedBy(self).stream().map(Shard::id).anyMatch(replica.localShard().id()::equals))
+        .ifPresent(ShardReplica::takeBacklog);
     Optional<LocalShard> copy = runningSpare().map(ShardReplica::localShard);
     Optional<Spare.Inheritance> gathered =
         Optional.ofNullable(ownSteps).flatMap(OwnSteps::bequeath);

@@ -31,6 +31,9 @@ public final class Spares {
   /** A spare tells its progress once a tick, so one that keeps up may seem so far behind. */
   private static final int LEVEL_EPOCHS = 10;
 
+  /** A spare that is further ahead of the standby should inherit the shard in its place. */
+  private static final int HEIR_LEAD_EPOCHS = 6;
+
   private record Copy(ShardId shard, NodeId node) {}
 
   private record Heard(ReplicaMessage.Need need, long atMillis) {}
@@ -94,6 +97,12 @@ public final class Spares {
         .mapToLong(ReplicaMessage.Need::heardThrough)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether a spare has last said that it is well short of an epoch, or has said nothing. */
+  boolean isBehind(ShardId shard, NodeId spare, long epoch) {
+    Heard heard = needs.get(new Copy(shard, spare));
+    return heard == null || heard.need().finished() + HEIR_LEAD_EPOCHS < epoch;
   }
 
   /** Whether a spare has lately said that it runs a shard. */

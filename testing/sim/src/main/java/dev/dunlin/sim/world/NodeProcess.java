@@ -255,6 +255,10 @@ public final class NodeProcess {
     return taken;
   }
 
+  public long safeCut() {
+    return engine.safeCut();
+  }
+
   /** What its workers have read of checkpoint files. */
   public long workerReadBytes() {
     return workerReadBytes;
