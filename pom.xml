@@ -44,8 +44,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <antlr.version>4.13.2</antlr.version>
     <kafka.version>4.4.0</kafka.version>
-    <!-- Classes that run at once in a module: three on 32 cores, and one on up to 19. -->
-    <test.forks>0.1C</test.forks>
+    <!-- Classes that run at once in a module: three on 24 cores, and one on up to 15. -->
+    <test.forks>0.13C</test.forks>
     <!-- `./dunlin test` runs four suites side by side. A module of another suite overrides this.
          The skips are off so that a plain Maven runs every test. Turn three on to run one suite alone.
          See journal/test-tiers.md. -->
@@ -342,6 +342,10 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED -Duser.timezone=UTC</argLine>
             <forkCount>${test.forks}</forkCount>
+            <!-- A failed test keeps its nodes' folders and logs, and JUnit prints where. -->
+            <properties>
+              <configurationParameters>junit.jupiter.tempdir.cleanup.mode.default=on_success</configurationParameters>
+            </properties>
           </configuration>
         </plugin>
         <plugin>

@@ -29,3 +29,29 @@ On 4 cores, with one fork and in turn, the quick suites took 266, 259 and 100 s,
 | One list, `testing/slow-tests.txt` | Chosen. Surefire reads it as it is, and the whole tier can be seen in one place |
 | A tag on each class | It follows a rename, but spreads the tier over 40 files |
 | A list of the quick ones | A new test would be left out unnoticed. With this list it is only slow, which gets noticed |
+
+## A fifth suite, for the tests in Python
+
+The whole run had grown to 23 minutes, and ran 9 of the 56 cases in `testing/known-issues/fixed/`. Its longest chain was a row of steps that each waited for the last: the linters, the compiler, the four suites, a second compile, the launcher's build, the known issues, and the Python client.
+
+- The launcher is built while the tools are fetched, and the linters run beside the compiler.
+- The Python tests are a suite beside the others, with a quarter of the cores. The Java suites with real nodes keep to the other three quarters.
+- The simulator still takes any idle core, at the lowest priority. It needs the most CPU of all suites, so a fixed part would make it the longest.
+- A test under `fixed/` runs unless it is marked `race` or `heavy`, so that none is forgotten. Controls do not run, since they only show what triggered the bug.
+
+All 56 cases took 19 minutes on four cores, four at a time, beside other work. Three failed:
+
+| test | cause | change |
+|---|---|---|
+| `first_snapshot_of_a_tree_is_refused` | Stale. Its trigger changed a column of the relation, which now stalls a sink by design | The trigger sets a column that only PostgreSQL has |
+| `upgrade_keeps_a_window_away` | Stale. A restore now pauses expiry, and the test waited for a horizon | It restores with `--expire` |
+| `killed_within_a_transaction` | Kafka Connect had not started again within the test's 55 s | The 55 s count from when Kafka has the transaction |
+
+`debezium_source_crawls_once_it_goes_on_alone` asserts a speed, so its two cases stay out.
+
+### A failure that was no flake
+
+`LatenessTest` failed once in a whole run, at `26df372a1`, and passed later. That looked as if the simulator were not deterministic.
+At that commit the case fails in six runs of six, in three JVMs, each with a longest wait of 195 ms and the same last microsecond. At a later one, four runs all gave 81 ms. So the code had changed between the two whole runs, and nothing else.
+
+The meters' clock was left alone. It is already a parameter, `MeterHost`, which reads 0 in the simulator. `CarelessTest` uses the real one, since that is what it tests.

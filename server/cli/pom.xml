@@ -12,7 +12,7 @@
 
   <properties>
     <!-- Its tests mostly wait for nodes, so a machine of 32 cores runs four classes at once. -->
-    <test.forks>0.13C</test.forks>
+    <test.forks>0.17C</test.forks>
     <skipTests>${skip.nodes}</skipTests>
   </properties>
 

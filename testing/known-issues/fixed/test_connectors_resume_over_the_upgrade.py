@@ -5,7 +5,6 @@ import operator
 import os
 import time
 
-import pytest
 from rig import spawn, until
 from rig.releases import released_launcher
 from scenes.feed import Feed
@@ -41,7 +40,6 @@ class Orders:
         return self.count
 
 
-@pytest.mark.quick
 def test_no_gap_no_repeat_and_no_new_snapshot(cluster, kafka):
     current = cluster.launcher
     cluster.launcher = os.environ.get("DUNLIN_OLD") or released_launcher("5a00cb2b")

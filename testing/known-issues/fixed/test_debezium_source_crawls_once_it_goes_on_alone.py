@@ -2,12 +2,16 @@
 
 import time
 
+import pytest
 from rig import expect, until
 from rig.debezium import Debezium
 from scenes.bank import COLUMNS, Bank
 from scenes.secure_kafka import SecureKafka
 
 TRANSACTIONS = 6000
+
+# It asserts a speed.
+pytestmark = pytest.mark.race
 
 
 def run(cluster, readable="shop.", stalls=False, both=True):

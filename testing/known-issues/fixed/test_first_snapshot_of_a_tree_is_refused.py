@@ -18,10 +18,7 @@ def run(cluster, reference, *setup):
         "GRANT ALL ON copy TO plain",
         *setup,
     )
-    cluster.must(
-        "CREATE TABLE t (id INT PRIMARY KEY, boss INT, changed TIMESTAMPTZ)",
-        "INSERT INTO t VALUES (1, NULL, now()), (2, 1, now())",
-    )
+    cluster.must("CREATE TABLE t (id INT PRIMARY KEY, boss INT)", "INSERT INTO t VALUES (1, NULL), (2, 1)")
     start(pair, user="plain")
     is_there = until(lambda: pair.agree("SELECT count(*) FROM t", "SELECT count(*) FROM copy"), 20)
     expect(is_there, f"the sink shows {pair.state('k')}")

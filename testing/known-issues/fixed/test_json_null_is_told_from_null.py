@@ -1,6 +1,5 @@
 """An event stream tells apart all rows of a view, so that the console can show each (S1, HT4)."""
 
-import pytest
 from rig import expect
 from scenes.events import first_events
 
@@ -18,7 +17,6 @@ def run(cluster, second):
     expect(keys[0] != keys[1], f"two rows have one key: {keys}")
 
 
-@pytest.mark.quick
 def test(cluster):
     run(cluster, '{"card": null}')
 

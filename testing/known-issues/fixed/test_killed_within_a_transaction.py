@@ -24,6 +24,8 @@ def test(cluster, debezium):
     print("NOTE b has", len(debezium.kafka.read("shop.public.b")))
     bank.start_connect()
     seen = set()
+    # Connect may take minutes to start on a busy machine, and that is not Dunlin's wait.
+    assert until(lambda: seen.update(cluster.must(TOTAL)) or len(debezium.kafka.read("shop.public.b")) > 200, 300)
     until(lambda: seen.update(cluster.must(TOTAL)) or (-1, 1) in seen, 55, pause=0.01)
     for record in debezium.kafka.read("shop.transaction")[:12]:
         print("NOTE", record.timestamp()[1], json.loads(record.value())["payload"])

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from confluent_kafka import Producer
 from rig import expect, until
 
@@ -36,7 +35,6 @@ def correct(cluster, kafka, is_held):
     expect(is_right or kafka.is_flagged("t"), "the old value has overwritten its correction, with no stall or reject")
 
 
-@pytest.mark.quick
 def test(cluster, kafka):
     correct(cluster, kafka, True)
 

@@ -1,6 +1,5 @@
 """A set-up that CREATE SOURCE now refuses stalls at the upgrade, and keeps its position and its rows."""
 
-import pytest
 from rig import until
 from rig.releases import released_launcher
 from scenes.feed import status
@@ -15,7 +14,6 @@ def await_stall(cluster, source, offset, cause):
     assert until(has_stalled, 60), status(cluster, source)
 
 
-@pytest.mark.quick
 def test(cluster, kafka):
     shop = Shop(kafka)
     kafka.create("untold")

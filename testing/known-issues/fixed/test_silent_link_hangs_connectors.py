@@ -2,7 +2,6 @@
 
 import socket
 
-import pytest
 from rig import spawn, until
 from scenes.pair import Pair
 
@@ -51,12 +50,10 @@ def check(cluster, tells_client):
     return pair
 
 
-@pytest.mark.quick
 def test(cluster):
     check(cluster, tells_client=False).expect_equal("s", "SELECT * FROM payments", seconds=130)
 
 
-@pytest.mark.quick
 def test_sink(cluster):
     check(cluster, tells_client=False).expect_equal("k", "SELECT * FROM alerts", "SELECT * FROM copy", seconds=130)
 

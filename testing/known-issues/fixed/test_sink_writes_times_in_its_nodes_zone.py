@@ -1,6 +1,5 @@
 """What a sink writes to PostgreSQL must not depend on the time zone of the machine that runs it."""
 
-import pytest
 from scenes.pair import Pair
 
 
@@ -24,7 +23,6 @@ def check(cluster, zone):
     )
 
 
-@pytest.mark.quick
 def test(cluster):
     check(cluster, "America/New_York")
 

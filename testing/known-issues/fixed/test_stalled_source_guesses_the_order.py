@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from confluent_kafka import Producer
 from rig import expect, until
 
@@ -33,7 +32,6 @@ def correct(cluster, kafka, is_stalled):
     expect(not wrong, f"{wrong} keep the old value, with no stall or reject")
 
 
-@pytest.mark.quick
 def test(cluster, kafka):
     correct(cluster, kafka, True)
 

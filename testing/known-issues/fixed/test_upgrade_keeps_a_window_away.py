@@ -31,7 +31,7 @@ def test(cluster, is_restored):
     time.sleep(12)
     if is_restored:
         cluster = new_cluster(cluster)
-        restore(cluster, place)
+        restore(cluster, place, "--expire")
     else:
         cluster.start(0, 1, 2)
         cluster.await_whole()

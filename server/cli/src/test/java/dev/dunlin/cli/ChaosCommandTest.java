@@ -6,12 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChaosCommandTest {
   /** A failed run may never happen again, so its evidence stays. */
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  @TempDir
   Path folder;
 
   @Test

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code dunlin chaos} with a source and a sink. It harms only nodes of its own. */
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ChaosTest {
   @Test
   void everyPromiseHoldsWithRowsFromKafkaAndToIt(
-      Rig rig, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+      Rig rig, @TempDir Path folder) throws Exception {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     int status =
