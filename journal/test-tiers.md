@@ -32,7 +32,7 @@ On 4 cores, with one fork and in turn, the quick suites took 266, 259 and 100 s,
 
 ## A fifth suite, for the tests in Python
 
-The whole run had grown to 23 minutes, and ran 9 of the 56 cases in `testing/known-issues/fixed/`. Its longest chain was a row of steps that each waited for the last: the linters, the compiler, the four suites, a second compile, the launcher's build, the known issues, and the Python client.
+The whole run had grown to 23 minutes, and ran 10 of the 56 cases in `testing/known-issues/fixed/`. Its longest chain was a row of steps that each waited for the last: the linters, the compiler, the four suites, a second compile, the launcher's build, the known issues, and the Python client.
 
 - The launcher is built while the tools are fetched, and the linters run beside the compiler.
 - The Python tests are a suite beside the others, with a quarter of the cores. The Java suites with real nodes keep to the other three quarters.

@@ -2,19 +2,9 @@
 
 import pytest
 from rig import expect, spawn, until
+from scenes.counting import Counting
 
 WIDE_ROWS = 150
-
-
-class Counting:
-    changes = 0
-    versions = 0
-
-    def write(self, row):
-        if row.split(b"\t", 3)[2] == b"progress":
-            self.versions += 1
-        else:
-            self.changes += 1
 
 
 def run(cluster, narrow_rows):

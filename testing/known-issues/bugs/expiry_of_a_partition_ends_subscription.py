@@ -1,17 +1,7 @@
 """A large day expires from a view that ends in a window function. Its subscriber goes on (R2)."""
 
 from rig import expect, spawn, until
-
-
-class Counting:
-    changes = 0
-    versions = 0
-
-    def write(self, row):
-        if row.split(b"\t", 3)[2] == b"progress":
-            self.versions += 1
-        else:
-            self.changes += 1
+from scenes.counting import Counting
 
 
 def run(cluster, rows):

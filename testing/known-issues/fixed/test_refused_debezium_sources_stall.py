@@ -38,7 +38,6 @@ def test(cluster, kafka):
     assert until(lambda: cluster.must("TABLE shared") == cluster.must("TABLE waived") == [(1, 2)], 60)
 
 
-@pytest.mark.quick
 def test_one_from_before_format_7_cannot_check_its_database(cluster, kafka):
     shop = Shop(kafka, kind="postgresql")
     with before_an_upgrade(cluster, released_launcher("8a6c6b5f")):

@@ -2,6 +2,7 @@ package dev.dunlin.client;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A client's settings. Start from {@link #DEFAULT}.
@@ -55,119 +56,65 @@ public record ClientOptions(
   }
 
   public ClientOptions withDeadline(Duration other) {
-    return new ClientOptions(
-        other,
-        silenceMax,
-        linger,
-        bytesInFlightMax,
-        learnsMembers,
-        prefersFirst,
-        login,
-        stallMax,
-        followsOnTwo);
+    return with(draft -> draft.deadline = other);
   }
 
   public ClientOptions withSilenceMax(Duration other) {
-    return new ClientOptions(
-        deadline,
-        other,
-        linger,
-        bytesInFlightMax,
-        learnsMembers,
-        prefersFirst,
-        login,
-        stallMax,
-        followsOnTwo);
+    return with(draft -> draft.silenceMax = other);
   }
 
   public ClientOptions withStallMax(Duration other) {
-    return new ClientOptions(
-        deadline,
-        silenceMax,
-        linger,
-        bytesInFlightMax,
-        learnsMembers,
-        prefersFirst,
-        login,
-        other,
-        followsOnTwo);
+    return with(draft -> draft.stallMax = other);
   }
 
   public ClientOptions withFollowsOnTwo(boolean other) {
-    return new ClientOptions(
-        deadline,
-        silenceMax,
-        linger,
-        bytesInFlightMax,
-        learnsMembers,
-        prefersFirst,
-        login,
-        stallMax,
-        other);
+    return with(draft -> draft.followsOnTwo = other);
   }
 
   public ClientOptions withLinger(Duration other) {
-    return new ClientOptions(
-        deadline,
-        silenceMax,
-        other,
-        bytesInFlightMax,
-        learnsMembers,
-        prefersFirst,
-        login,
-        stallMax,
-        followsOnTwo);
+    return with(draft -> draft.linger = other);
   }
 
   public ClientOptions withBytesInFlightMax(long other) {
-    return new ClientOptions(
-        deadline,
-        silenceMax,
-        linger,
-        other,
-        learnsMembers,
-        prefersFirst,
-        login,
-        stallMax,
-        followsOnTwo);
+    return with(draft -> draft.bytesInFlightMax = other);
   }
 
   public ClientOptions withLogin(Login other) {
-    return new ClientOptions(
-        deadline,
-        silenceMax,
-        linger,
-        bytesInFlightMax,
-        learnsMembers,
-        prefersFirst,
-        Optional.of(other),
-        stallMax,
-        followsOnTwo);
+    return with(draft -> draft.login = Optional.of(other));
   }
 
   public ClientOptions withLearnsMembers(boolean other) {
-    return new ClientOptions(
-        deadline,
-        silenceMax,
-        linger,
-        bytesInFlightMax,
-        other,
-        prefersFirst,
-        login,
-        stallMax,
-        followsOnTwo);
+    return with(draft -> draft.learnsMembers = other);
   }
 
   public ClientOptions withPrefersFirst(boolean other) {
+    return with(draft -> draft.prefersFirst = other);
+  }
+
+  private ClientOptions with(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
     return new ClientOptions(
-        deadline,
-        silenceMax,
-        linger,
-        bytesInFlightMax,
-        learnsMembers,
-        other,
-        login,
-        stallMax,
-        followsOnTwo);
+        draft.deadline,
+        draft.silenceMax,
+        draft.linger,
+        draft.bytesInFlightMax,
+        draft.learnsMembers,
+        draft.prefersFirst,
+        draft.login,
+        draft.stallMax,
+        draft.followsOnTwo);
+  }
+
+  private final class Draft {
+    Duration deadline = deadline();
+    Duration silenceMax = silenceMax();
+    Duration linger = linger();
+    long bytesInFlightMax = bytesInFlightMax();
+    boolean learnsMembers = learnsMembers();
+    boolean prefersFirst = prefersFirst();
+    Optional<Login> login = login();
+    Duration stallMax = stallMax();
+    boolean followsOnTwo = followsOnTwo();
   }
 }

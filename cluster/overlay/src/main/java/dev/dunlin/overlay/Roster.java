@@ -68,63 +68,29 @@ public record Roster(
 
   /** For a first roster. */
   public Roster foundedAs(long clusterId, LargeLayout layout) {
-    return new Roster(
-        clusterId,
-        number,
-        members,
-        shards,
-        gridWidth,
-        standby,
-        nextNodeNumber,
-        places,
-        shardsPerNode,
-        histories,
-        routingTerms,
-        descent,
-        resting,
-        layout,
-        levels);
+    return with(clusterId, shards, routingTerms, descent, resting, layout, levels);
   }
 
   Roster with(List<Shard> termed, Routing terms) {
-    return new Roster(
-        cluster,
-        number,
-        members,
-        termed,
-        gridWidth,
-        standby,
-        nextNodeNumber,
-        places,
-        shardsPerNode,
-        histories,
-        terms,
-        descent,
-        resting,
-        large,
-        levels);
+    return with(cluster, termed, terms, descent, resting, large, levels);
   }
 
   public Roster with(Descent next) {
-    return new Roster(
-        cluster,
-        number,
-        members,
-        shards,
-        gridWidth,
-        standby,
-        nextNodeNumber,
-        places,
-        shardsPerNode,
-        histories,
-        routingTerms,
-        next,
-        resting,
-        large,
-        levels);
+    return with(cluster, shards, routingTerms, next, resting, large, levels);
   }
 
   public Roster with(Levels next) {
+    return with(cluster, shards, routingTerms, descent, resting, large, next);
+  }
+
+  private Roster with(
+      long cluster,
+      List<Shard> shards,
+      Routing routingTerms,
+      Descent descent,
+      List<NodeId> resting,
+      LargeLayout large,
+      Levels levels) {
     return new Roster(
         cluster,
         number,
@@ -140,27 +106,13 @@ public record Roster(
         descent,
         resting,
         large,
-        next);
+        levels);
   }
 
   /** The same, but that a member has lost its vote. */
   public Roster withResting(NodeId node) {
-    return new Roster(
-        cluster,
-        number,
-        members,
-        shards,
-        gridWidth,
-        standby,
-        nextNodeNumber,
-        places,
-        shardsPerNode,
-        histories,
-        routingTerms,
-        descent,
-        Lists.concat(resting, List.of(node)),
-        large,
-        levels);
+    List<NodeId> more = Lists.concat(resting, List.of(node));
+    return with(cluster, shards, routingTerms, descent, more, large, levels);
   }
 
   /** The term of the exchanges. */

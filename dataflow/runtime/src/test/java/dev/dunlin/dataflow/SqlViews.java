@@ -3,9 +3,8 @@ package dev.dunlin.dataflow;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.operators.Faults;
 import dev.dunlin.operators.rewrite.FaultCarrier;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Level;
+import dev.dunlin.plan.ListedCatalog;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
@@ -15,11 +14,10 @@ import dev.dunlin.sql.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** Defines tables and views from SQL, as the engine does. */
-final class SqlViews implements Catalog {
+final class SqlViews implements ListedCatalog {
   private final List<Relation> relations = new ArrayList<>();
 
   Relation.Table table(String sql) {
@@ -54,21 +52,6 @@ final class SqlViews implements Catalog {
             : new FaultCarrier(lookUp, _ -> new BitSet(), view.planVersion())
                 .rewrite(view.query(), view.key(), 0);
     return register(view.withId(nextId())).withQuery(query);
-  }
-
-  @Override
-  public Level level() {
-    return Level.NEWEST;
-  }
-
-  @Override
-  public Optional<Relation> find(String name) {
-    return relations.stream().filter(relation -> relation.name().equals(name)).findFirst();
-  }
-
-  @Override
-  public Optional<Relation> find(RelationId id) {
-    return Optional.of(relations.get(id.number() - 1));
   }
 
   @Override

@@ -10,8 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ChaosCommandTest {
   /** A failed run may never happen again, so its evidence stays. */
-  @TempDir
-  Path folder;
+  @TempDir Path folder;
 
   @Test
   void aShortRunKeepsEveryPromiseAndLeavesNothingBehind() {

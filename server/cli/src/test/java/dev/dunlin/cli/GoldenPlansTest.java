@@ -9,10 +9,9 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.operators.Faults;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
-import dev.dunlin.plan.Level;
+import dev.dunlin.plan.ListedCatalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.sql.BindContext;
 import dev.dunlin.sql.Binder;
@@ -25,7 +24,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,20 +111,5 @@ class GoldenPlansTest {
     }
   }
 
-  private record Relations(List<Relation> relations) implements Catalog {
-    @Override
-    public Level level() {
-      return Level.NEWEST;
-    }
-
-    @Override
-    public Optional<Relation> find(String name) {
-      return relations.stream().filter(relation -> relation.name().equals(name)).findFirst();
-    }
-
-    @Override
-    public Optional<Relation> find(RelationId id) {
-      return id.number() < 1 ? Optional.empty() : Optional.of(relations.get(id.number() - 1));
-    }
-  }
+  private record Relations(List<Relation> relations) implements ListedCatalog {}
 }

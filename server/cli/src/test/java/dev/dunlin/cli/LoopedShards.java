@@ -22,9 +22,8 @@ import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.engine.control.HotRoots;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.operators.Faults;
-import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
-import dev.dunlin.plan.Level;
+import dev.dunlin.plan.ListedCatalog;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Merge;
@@ -43,7 +42,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -200,25 +198,10 @@ final class LoopedShards {
     }
   }
 
-  private record Tables(List<Relation> relations) implements Catalog {
+  private record Tables(List<Relation> relations) implements ListedCatalog {
     Relation bind(String sql) {
       Statement statement = Binder.bind(Sql.parse(sql).getFirst(), BindContext.of(this));
       return ((Definition.Create) ((Statement.Define) statement).definition()).relation();
-    }
-
-    @Override
-    public Level level() {
-      return Level.NEWEST;
-    }
-
-    @Override
-    public Optional<Relation> find(String name) {
-      return relations.stream().filter(table -> table.name().equals(name)).findFirst();
-    }
-
-    @Override
-    public Optional<Relation> find(RelationId id) {
-      return Optional.of(relations.get(id.number() - 1));
     }
   }
 

@@ -16,8 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class ChaosTest {
   @Test
-  void everyPromiseHoldsWithRowsFromKafkaAndToIt(
-      Rig rig, @TempDir Path folder) throws Exception {
+  void everyPromiseHoldsWithRowsFromKafkaAndToIt(Rig rig, @TempDir Path folder) throws Exception {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     int status =

@@ -12,7 +12,7 @@ import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Catalog;
-import dev.dunlin.plan.Level;
+import dev.dunlin.plan.ListedCatalog;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
@@ -35,22 +35,7 @@ class SettledReadsTest {
           List.of(new Expr.Literal(Type.TEXT, null), new Expr.Literal(Type.BIGINT, null)));
   private static final Query ALL = new Query(TABLE.scan(), TABLE.fields(), List.of(), 0, 10);
 
-  private record Tables(List<Relation> relations) implements Catalog {
-    @Override
-    public Level level() {
-      return Level.NEWEST;
-    }
-
-    @Override
-    public Optional<Relation> find(String name) {
-      return relations.stream().filter(one -> one.name().equals(name)).findAny();
-    }
-
-    @Override
-    public Optional<Relation> find(RelationId id) {
-      return relations.stream().filter(one -> one.id().equals(id)).findAny();
-    }
-  }
+  private record Tables(List<Relation> relations) implements ListedCatalog {}
 
   private final List<Object> awaited = new ArrayList<>();
 

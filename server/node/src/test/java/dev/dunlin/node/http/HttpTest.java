@@ -6,12 +6,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.node.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -19,31 +17,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Rows, SQL and subscriptions, on a cluster without credentials. */
 @Timeout(120)
-class HttpTest {
-  @TempDir static Path folder;
-  private static TestCluster cluster;
-  private static Caller first;
-  private static Caller second;
-
-  @BeforeAll
-  static void start() {
-    cluster = TestCluster.start(folder, 3);
-    first = Caller.plain(cluster.port(0));
-    second = Caller.plain(cluster.port(1));
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
+class HttpTest extends TwoCallers {
 
   @Test
   void eachLineOfJsonHasItsOwnOutcome() throws Exception {

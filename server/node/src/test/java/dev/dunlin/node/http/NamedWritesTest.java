@@ -5,10 +5,8 @@ import static dev.dunlin.node.http.Caller.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.node.TestCluster;
 import java.io.StringReader;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -17,34 +15,14 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
 /** A name stands for one request: a repeat gets the first answer, and any other is refused. */
 @Timeout(120)
-class NamedWritesTest {
+class NamedWritesTest extends TwoCallers {
   private static final String KEY = "Idempotency-Key";
-
-  @TempDir static Path folder;
-  private static TestCluster cluster;
-  private static Caller first;
-  private static Caller second;
-
-  @BeforeAll
-  static void start() {
-    cluster = TestCluster.start(folder, 3);
-    first = Caller.plain(cluster.port(0));
-    second = Caller.plain(cluster.port(1));
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
 
   @Test
   void anotherBodyUnderAUsedKeyIsRefusedOnEveryShard() throws Exception {

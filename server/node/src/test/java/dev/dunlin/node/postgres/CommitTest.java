@@ -15,33 +15,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A commit is whole, and its repeat gets its first answers. */
-class CommitTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private Connection db;
-  private Connection other;
+class CommitTest extends TwoSessions {
 
   @BeforeEach
   void createTables() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(db, "DROP TABLE IF EXISTS a, b, tickets");
     run(
         db,
         "CREATE TABLE a (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE b (id INT PRIMARY KEY, n INT)");
     run(db, "INSERT INTO a VALUES (0, 100), (1, 100), (2, 100); INSERT INTO b VALUES (0, 0)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    db.close();
-    other.close();
   }
 
   @Test

@@ -27,18 +27,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** Renames, and changes of columns, under live views. */
-class MigrationsTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
+class MigrationsTest extends TwoSessions {
   private static final String TABLE =
       """
       CREATE TABLE t (junk TEXT NOT NULL DEFAULT 'j' CHECK (junk <> ''), id INT PRIMARY KEY, n INT NOT NULL DEFAULT 1 CHECK (n + 1 > 0),
@@ -46,21 +42,10 @@ class MigrationsTest {
       INSERT INTO t VALUES ('a', 1, 10, 1.50, 'x'), ('b', 2, 20, 2.50, 'x')\
       """;
 
-  private Connection db;
-  private Connection other;
-
   @BeforeEach
   void createTable() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(db, "DROP TABLE IF EXISTS t, u, w CASCADE");
     run(db, TABLE);
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    db.close();
-    other.close();
   }
 
   private static String outcome(Connection connection, String sql) {

@@ -27,11 +27,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,9 +38,7 @@ import org.postgresql.copy.CopyOut;
 
 /** Statements whose relations another session changes after they were bound. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class OvertakenStatementsTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
+class OvertakenStatementsTest extends TwoSessions {
   private static final String SWAP =
       "CREATE TABLE u AS SELECT 9 AS id, 9 AS n; DROP TABLE t; ALTER TABLE u RENAME TO t";
 
@@ -53,21 +49,10 @@ class OvertakenStatementsTest {
       "CREATE FUNCTION top(least_n INT) RETURNS INT LANGUAGE SQL AS 'SELECT max(n) FROM t WHERE n > least_n'";
   private static final String OVER_QUOTED = "CREATE MATERIALIZED VIEW v AS SELECT top(id) FROM t";
 
-  private Connection db;
-  private Connection other;
-
   @BeforeEach
   void createTable() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(db, "DROP TABLE IF EXISTS t, u CASCADE");
     run(db, "CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 250)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    other.close();
-    db.close();
   }
 
   @ParameterizedTest

@@ -19,36 +19,21 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a write_id covers, and that an error of a request is true of all its statements. */
-class RequestsTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
+class RequestsTest extends TwoSessions {
   private static final String DEBIT = "UPDATE a SET n = n - 5 WHERE id = 1";
   private static final String CREDIT = "UPDATE a SET n = n + 5 WHERE id = 2";
 
-  private Connection db;
-  private Connection other;
-
   @BeforeEach
   void createTable() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(db, "DROP TABLE IF EXISTS a CASCADE");
     run(db, "CREATE TABLE a (id INT PRIMARY KEY, n INT); INSERT INTO a VALUES (1, 100), (2, 0)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    db.close();
-    other.close();
   }
 
   private List<String> balances() throws SQLException {

@@ -9,30 +9,17 @@ import dev.dunlin.core.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A right is checked through each schema, view and function, and for the time of the rows. */
 @Timeout(120)
-class RightsOnTheWayTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private static final String DENIED = SqlState.PERMISSION_DENIED;
-  private static final String FOLLOW = "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE %s; FETCH 1 c";
-
-  private Connection admin;
-  private Connection ann;
-  private Connection bob;
-
-  @BeforeEach
+class RightsOnTheWayTest extends ThreeUsers {
+  @Override
   void define() throws SQLException {
-    admin = CLUSTER.connect(0, "&user=admin");
     run(
         admin,
         """
@@ -42,17 +29,12 @@ class RightsOnTheWayTest {
         GRANT SELECT ON lab.pay TO ann, bob\
         """);
     run(admin, "INSERT INTO risk.cards VALUES (1); INSERT INTO lab.pay VALUES (1)");
-    ann = CLUSTER.connect(1, "&user=ann");
-    bob = CLUSTER.connect(2, "&user=bob");
   }
 
-  @AfterEach
+  @Override
   void drop() throws SQLException {
-    ann.close();
-    bob.close();
     run(admin, "DROP SCHEMA risk, lab CASCADE");
     run(admin, "DROP USER IF EXISTS ann, bob, eve");
-    admin.close();
   }
 
   @ParameterizedTest

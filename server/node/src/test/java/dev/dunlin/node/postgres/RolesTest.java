@@ -19,11 +19,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,19 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Roles, default privileges and a role's limits. */
 @Timeout(120)
-class RolesTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private static final String DENIED = SqlState.PERMISSION_DENIED;
-  private static final String FOLLOW = "DECLARE c CURSOR WITH HOLD FOR SUBSCRIBE %s; FETCH 1 c";
-
-  private Connection admin;
-  private Connection ann;
-  private Connection bob;
-
-  @BeforeEach
+class RolesTest extends ThreeUsers {
+  @Override
   void define() throws SQLException {
-    admin = CLUSTER.connect(0);
     run(
         admin,
         """
@@ -52,19 +39,14 @@ class RolesTest {
         CREATE TABLE lab.pay (n INT PRIMARY KEY); GRANT SELECT ON lab.pay TO staff\
         """);
     run(admin, "INSERT INTO lab.pay VALUES (1)");
-    ann = CLUSTER.connect(1, "&user=ann");
-    bob = CLUSTER.connect(2, "&user=bob");
   }
 
-  @AfterEach
+  @Override
   void drop() throws SQLException {
-    ann.close();
-    bob.close();
     run(admin, "DROP SCHEMA lab CASCADE");
     run(admin, "DROP USER IF EXISTS ann, bob, analysts, staff");
     assertThat(rows(admin, "TABLE dunlin.limits")).isEmpty();
     assertThat(rows(admin, "TABLE dunlin.default_grants")).isEmpty();
-    admin.close();
   }
 
   @ParameterizedTest

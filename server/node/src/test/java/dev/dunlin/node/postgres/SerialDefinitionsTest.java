@@ -25,38 +25,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** A commit with definitions, and what others do meanwhile, end as in some serial order. */
-class SerialDefinitionsTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private Connection db;
-  private Connection other;
+class SerialDefinitionsTest extends TwoSessions {
 
   @BeforeEach
   void createTable() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(
         db,
         "DROP SCHEMA IF EXISTS s CASCADE; DROP TABLE IF EXISTS t, u CASCADE; DROP USER IF EXISTS ann");
     run(
         db,
         "CREATE TABLE t (id INT PRIMARY KEY, n INT, m INT); INSERT INTO t VALUES (1, 150, 1), (2, 1, 2)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    db.close();
-    other.close();
   }
 
   @ParameterizedTest

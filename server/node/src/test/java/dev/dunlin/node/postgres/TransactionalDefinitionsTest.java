@@ -16,39 +16,24 @@ import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.TableOptions;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No table or row is lost to a transaction that does not commit. */
-class TransactionalDefinitionsTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private Connection db;
-  private Connection other;
+class TransactionalDefinitionsTest extends TwoSessions {
 
   @BeforeEach
   void createTables() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(db, "DROP TABLE IF EXISTS a, b, c CASCADE");
     run(db, "CREATE TABLE a (id INT PRIMARY KEY, at TIMESTAMPTZ); CREATE TABLE b (id INT)");
     run(db, "INSERT INTO a VALUES (1, now() - interval '1 day'); INSERT INTO b VALUES (2)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    db.close();
-    other.close();
   }
 
   private List<String> saved() throws SQLException {

@@ -13,35 +13,21 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a transaction does beside other sessions, and what PostgreSQL cannot be asked about. */
-class TransactionsTest {
-  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
-
-  private Connection db;
-  private Connection other;
+class TransactionsTest extends TwoSessions {
 
   @BeforeEach
   void createTables() throws SQLException {
-    db = CLUSTER.connect(0);
-    other = CLUSTER.connect(1);
     run(db, "DROP TABLE IF EXISTS a, log, r CASCADE");
     run(
         db,
         "CREATE TABLE a (id INT PRIMARY KEY, n INT CHECK (n >= 0)); CREATE TABLE log (line TEXT)");
     run(db, "INSERT INTO a VALUES (1, 10), (2, 20)");
-  }
-
-  @AfterEach
-  void disconnect() throws SQLException {
-    db.close();
-    other.close();
   }
 
   private List<String> saved() throws SQLException {
