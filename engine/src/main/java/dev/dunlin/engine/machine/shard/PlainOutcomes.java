@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.LongStream;
 
 /**
  * The writes of {@linkplain WriteId dated} producers that had one piece on this shard, with the
@@ -77,6 +76,9 @@ final class PlainOutcomes implements OutcomeRows {
    */
   private final SequencedMap<Range, BitSet> cache = new LinkedHashMap<>(16, 0.75f, true);
 
+  /** The stored epochs that {@link #removeKnown} last found. Each repeat asks for its own next. */
+  private final Map<WriteId, Long> repeats = new HashMap<>();
+
   private long cacheBytes;
   private long lastFlushedEpoch;
 
@@ -105,13 +107,24 @@ final class PlainOutcomes implements OutcomeRows {
 
   /** The epoch in which a write was saved, if it is remembered here. */
   OptionalLong epochOf(WriteId id) {
-    return takes(id) ? epochOf(id, bitmapsOf(List.of(id))) : OptionalLong.empty();
+    Long epoch = open.getOrDefault(id, repeats.get(id));
+    if (epoch == null && takes(id)) {
+      epoch = storedEpochsOf(List.of(id)).get(id);
+    }
+    return epoch == null ? OptionalLong.empty() : OptionalLong.of(epoch);
   }
 
-  /** Takes from a set the writes that it has. */
+  /**
+   * Takes from a set the writes that it has. They share their lookups, since after a stall all
+   * clients repeat all their writes at once.
+   */
   void removeKnown(Set<WriteId> ids) {
-    Map<Range, BitSet> bitmaps = bitmapsOf(ids);
-    ids.removeIf(id -> epochOf(id, bitmaps).isPresent());
+    if (!open.isEmpty()) {
+      ids.removeIf(open::containsKey);
+    }
+    repeats.clear();
+    repeats.putAll(storedEpochsOf(ids));
+    repeats.keySet().forEach(ids::remove);
   }
 
   @Override
@@ -142,40 +155,50 @@ final class PlainOutcomes implements OutcomeRows {
     stored.add(epoch, rows);
     sweep.written(rows);
     open.clear();
+    repeats.clear();
     lastFlushedEpoch = epoch;
   }
 
   @Override
   public void remove(long epoch, Batch rows) {
+    repeats.clear();
     stored.add(epoch, rows.negate());
   }
 
-  private OptionalLong epochOf(WriteId id, Map<Range, BitSet> bitmaps) {
-    Long unflushed = open.get(id);
-    if (unflushed != null) {
-      return OptionalLong.of(unflushed);
+  private Map<WriteId, Long> storedEpochsOf(Collection<WriteId> ids) {
+    Map<Range, BitSet> bitmaps = bitmapsOf(ids);
+    Set<WriteId> sought = new LinkedHashSet<>();
+    for (WriteId id : ids) {
+      BitSet bitmap = bitmaps.get(Range.of(id));
+      if (bitmap != null && bitmap.get(offsetOf(id))) {
+        sought.add(id);
+      }
     }
-    BitSet bitmap = bitmaps.get(Range.of(id));
-    if (bitmap == null || !bitmap.get(offsetOf(id))) {
-      return OptionalLong.empty();
+    Map<WriteId, Long> epochs = new HashMap<>();
+    if (!sought.isEmpty()) {
+      find(sought, rows().within(TimeRange.since(lastFlushedEpoch - RETRY_EPOCHS)), epochs);
     }
-    OptionalLong recent = find(id, rows().within(TimeRange.since(lastFlushedEpoch - RETRY_EPOCHS)));
-    return recent.isPresent() ? recent : find(id, rows());
+    if (!sought.isEmpty()) {
+      find(sought, rows(), epochs);
+    }
+    return epochs;
   }
 
-  private static OptionalLong find(WriteId id, Snapshot among) {
-    LongStream.Builder epochs = LongStream.builder();
+  /** Moves the writes that it finds from {@code sought} to {@code epochs}. */
+  private static void find(Set<WriteId> sought, Snapshot among, Map<WriteId, Long> epochs) {
+    Set<Range> ranges = new LinkedHashSet<>();
+    sought.forEach(id -> ranges.add(Range.of(id)));
     among.get(
-        keysOf(Set.of(Range.of(id))),
-        1,
+        keysOf(ranges),
+        ranges.size(),
         rows -> {
           for (int row = 0; row < rows.size(); row++) {
-            if (longs(rows, 3)[row] == offsetOf(id)) {
-              epochs.add(longs(rows, 0)[row]);
+            WriteId id = nameOf(rows, row);
+            if (sought.remove(id)) {
+              epochs.put(id, longs(rows, 0)[row]);
             }
           }
         });
-    return epochs.build().findAny();
   }
 
   /** Those of the ranges of some writes, in one lookup at most. A range with no rows has none. */

@@ -2,6 +2,7 @@ package dev.dunlin.engine.machine.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
@@ -10,11 +11,13 @@ import dev.dunlin.engine.machine.protocol.Outcome;
 import dev.dunlin.engine.machine.protocol.RoutedOutcome;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.segment.SegmentSettings;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +47,32 @@ class PlainOutcomesTest {
     }
     assertThat(new DeduplicationStore(saved.reopenAt(100)).isEmpty()).isFalse();
     assertThat(saved.bytes()).isLessThan(4 * count);
+  }
+
+  /** After a stall, all clients repeat their writes at once. What is allocated shows the reads. */
+  @Test
+  void manyRepeatsShareTheirLookups() {
+    DeduplicationStore store = new DeduplicationStore(SavedTree.empty());
+    List<WriteId> ids = new ArrayList<>();
+    for (long epoch = 1; epoch <= 60; epoch++) {
+      for (int client = 0; client < 200; client++) {
+        ids.add(new WriteId(WriteId.dated("java-" + client, 0), epoch));
+        store.rememberUsual(ids.getLast(), epoch);
+      }
+      var _ = store.close(epoch);
+    }
+    List<WriteId> repeated = ids.subList(ids.size() - 2_000, ids.size());
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Set<WriteId> unseen = store.unseenOf(repeated);
+    List<Outcome> answers = repeated.stream().map(id -> store.earlier(id, 0)).toList();
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+
+    assertThat(unseen).isEmpty();
+    assertThat(answers)
+        .isEqualTo(repeated.stream().map(id -> RoutedOutcome.usual(id.sequence())).toList());
+    assertThat(bytes / repeated.size()).isLessThan(15_000);
   }
 
   /** With the smaller memtables, the cache holds only two of the ranges in use. */
