@@ -23,7 +23,6 @@ import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.replica.shadow.ShardReplicas;
 import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.waits.AwakeClock;
-import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.MembershipThread;
@@ -274,18 +273,6 @@ public final class Engine {
     } catch (MalformedException malformed) {
       hangUp(from, malformed);
     }
-  }
-
-  private Starvation.Reading readStrain() {
-    long nowMillis = environment.eventLoop().nowMillis();
-    return new Starvation.Reading(
-        nowMillis,
-        nowMillis - health.awakeMillis(),
-        environment.machineLoad().getAsDouble(),
-        localShards.catalogHistory().epochCatalog().catalog().relations().size(),
-        rosterNumber,
-        run != null && run.isOwner() && run.epochs().hasCaughtUp() && localShards.haveSlack(),
-        seat != null && seat.roster.isSlow(seat.self));
   }
 
   private void synced(long millis) {
@@ -551,6 +538,12 @@ public final class Engine {
     }
   }
 
+  private void reviewSpare() {
+    reviewRunner(requireNonNull(seat), Optional.empty());
+    // A runner that has ended may have left records for its next turn to sync.
+    environment.eventLoop().execute(log::flush);
+  }
+
   private void askForNewRouting(String why) {
     if (routingGivenUp < rosterNumber) {
       routingGivenUp = rosterNumber;
@@ -586,7 +579,7 @@ public final class Engine {
     membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);
-    evacuation.reviewCpu(seat, this::readStrain, shardReplicas.spares());
+    evacuation.reviewCpu(seat, shardReplicas.spares());
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }
@@ -717,7 +710,7 @@ public final class Engine {
         askForNewRouting(why);
       } else {
         endRunner();
-        reviewRunner(requireNonNull(seat), Optional.empty());
+        reviewSpare();
       }
     }
   }
@@ -755,7 +748,7 @@ public final class Engine {
 
     @Override
     public void spareChanged() {
-      reviewRunner(requireNonNull(seat), Optional.empty());
+      reviewSpare();
     }
   }
 

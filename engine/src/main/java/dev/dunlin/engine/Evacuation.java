@@ -3,7 +3,6 @@ package dev.dunlin.engine;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.protocol.Shortage;
-import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
 import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.engine.waits.Starvation;
@@ -12,7 +11,6 @@ import dev.dunlin.membership.MembershipThread;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Holdings;
 import dev.dunlin.overlay.Member;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +34,8 @@ final class Evacuation {
 
   private final Environment environment;
   private final MembershipThread membership;
-  private @Nullable Starvation starvation;
+  private final Starvation starvation = new Starvation();
+  private boolean hasSpares;
   private Fitness health = Fitness.WELL;
   private boolean isStraggling;
   private boolean isStarved;
@@ -60,7 +59,7 @@ final class Evacuation {
   }
 
   void setStraggling(boolean straggling) {
-    isStraggling = straggling;
+    isStraggling = straggling && !hasSpares;
     publish();
   }
 
@@ -105,26 +104,20 @@ final class Evacuation {
     return holdings.owned() == 0 && holdings.copying() > 0;
   }
 
-  void reviewCpu(@Nullable Seat seat, Supplier<Starvation.Reading> reading, Spares spares) {
-    if (seat == null || !seat.roster.hasGuests()) {
-      if (isStarved) {
-        isStarved = false;
-        publish();
-      }
-    } else if (starvation == null) {
-      starvation = new Starvation(reading.get());
-    } else if (starvation.isDue(environment.eventLoop().nowMillis())) {
-      boolean isMarked = starvation.judge(reading.get(), spares.strains());
-      Strain strain = starvation.strain();
-      spares.setStrain(strain);
-      if (isMarked != isStarved) {
-        isStarved = !isStarved;
-        announce(
-            isStarved
-                ? "this node asks to hand its shard over to a spare with more CPU time: its machine is %d%% busy, and its event loop is late for %d%% of the time"
-                    .formatted(strain.loadPercent(), strain.lostPercent())
-                : "this node may own a shard again");
-      }
+  void reviewCpu(@Nullable Seat seat, Spares spares) {
+    hasSpares = seat == null ? hasSpares : seat.roster.hasGuests();
+    boolean isMarked = seat != null && seat.roster.isSlow(seat.self);
+    if (isStarved
+        != starvation.judge(
+            spares.isOwnerOutdone(), isMarked, environment.eventLoop().nowMillis())) {
+      isStarved = !isStarved;
+      announce(
+          isStarved
+              ? "this node asks to hand its shard over to a spare that stays ahead of it: its machine is %d%% busy, and its event loop is late for %d%% of the time"
+                  .formatted(
+                      Math.round(100 * environment.machineLoad().getAsDouble()),
+                      spares.lostPercent())
+              : "this node may own a shard again");
     }
   }
 

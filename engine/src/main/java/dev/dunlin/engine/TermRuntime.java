@@ -38,7 +38,10 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.tree.Trees;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -94,8 +97,14 @@ final class TermRuntime implements LocalShards.Listener {
   private @Nullable Spare spare;
   private @Nullable StandInHost standIn;
 
-  /** Those of a promoted spare. An owner that began the term gets no rows before it has sent. */
-  private @Nullable Deliveries inherited;
+  /**
+   * Of an owner with spares. Those may send its parts first, and its rounds then end before its
+   * shards can take their rows.
+   */
+  private final Map<ShardId, Deliveries> deliveries = new HashMap<>();
+
+  /** The feeds' rounds that have ended before this owner had the catalog of their epoch. */
+  private final List<Step.Delivery> earlyFeeds = new ArrayList<>();
 
   private long lastSafeCut;
   private boolean turnQueued;
@@ -154,6 +163,9 @@ final class TermRuntime implements LocalShards.Listener {
             new Timeline(seat.roster.number(), eventLoop, observer::log));
     spare = parts.replicas().spare().orElse(null);
     if (spare == null) {
+      if (seat.roster.hasGuests()) {
+        shards.forEach(shard -> deliveries.put(shard, new Deliveries()));
+      }
       owner = new OwnerRuntime(seat, parts, epochs, steps, this, out);
     } else {
       spare.sitAt(new FromSpare());
@@ -216,7 +228,7 @@ final class TermRuntime implements LocalShards.Listener {
     if (silentThrough.isPresent()) {
       spare = null;
       standIn = null;
-      inherited = inheritance.deliveries();
+      deliveries.put(shards.getFirst(), inheritance.deliveries());
       long finished = localShards.finished();
       // Its operators send all that they have yet to finish, however old.
       trees.promoted(
@@ -342,22 +354,26 @@ final class TermRuntime implements LocalShards.Listener {
       steps.gaveOutput(route, epoch);
     }
     trees.send(shard, route, epoch, ExchangeRules.reachable(grid, route, sections));
-    if (inherited != null && Routes.isForShards(route) && route != Routes.WRITES) {
-      inherited.sent(route, epoch);
-      inherited.giveTo(localShards.localShard(shard));
+    Deliveries held = deliveries.get(shard);
+    if (held != null && Routes.isForShards(route) && route != Routes.WRITES) {
+      held.sent(route, epoch);
+      held.giveTo(localShards.localShard(shard));
     }
   }
 
   private void deliverToShards(int route, long epoch, List<List<Section>> byShard) {
     if (spare != null) {
       spare.take(new Step.Delivery(epoch, route, byShard.getFirst()));
-    } else if (inherited != null) {
-      inherited.add(new Step.Delivery(epoch, route, byShard.getFirst()));
-      inherited.giveTo(localShards.owned().getFirst());
-    } else {
-      int index = 0;
-      for (LocalShard localShard : localShards.owned()) {
+      return;
+    }
+    int index = 0;
+    for (LocalShard localShard : localShards.owned()) {
+      Deliveries held = deliveries.get(localShard.id());
+      if (held == null) {
         localShard.deliver(route, epoch, byShard.get(index++));
+      } else {
+        held.add(new Step.Delivery(epoch, route, byShard.get(index++)));
+        held.giveTo(localShard);
       }
     }
   }
@@ -371,7 +387,9 @@ final class TermRuntime implements LocalShards.Listener {
     if (Renumbering.isDue(seat.roster, numbering())) {
       return;
     }
-    if (owner != null) {
+    if (owner != null && epoch > localShards.catalogHistory().current()) {
+      earlyFeeds.add(new Step.Delivery(epoch, route, sections));
+    } else if (owner != null) {
       owner.fed(route, epoch, sections);
     } else if (requireNonNull(standIn).isHome() && localShards.catalogHistory().current() > epoch) {
       parts.gateway().fed(route, epoch, Host.partOf(seat.self, sections));
@@ -394,13 +412,15 @@ final class TermRuntime implements LocalShards.Listener {
       forgetBehind(localShards.catalogHistory().safeCut());
     } else {
       if (epochs.hasCaughtUp()) {
-        steps.advance(owner.finished(), owner.openEpoch());
+        long finishedHere = Math.min(epochs.finishedHere(), owner.finished());
+        steps.advance(finishedHere, owner.openEpoch());
       }
+      List<Step.Delivery> feeds = List.copyOf(earlyFeeds);
+      earlyFeeds.clear();
+      feeds.forEach(feed -> fed(feed.route(), feed.epoch(), feed.sections()));
       owner.advance();
     }
-    if (inherited != null) {
-      inherited.dropThrough(localShards.finished());
-    }
+    deliveries.forEach((shard, held) -> held.dropThrough(localShards.localShard(shard).finished()));
     parts.log().flush();
     if (due < wakeAtMillis) {
       wakeAtMillis = due;

@@ -45,8 +45,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An owner's {@linkplain Runners spares} each have trees of their own, at the owner's places. A
  * message goes to all runners of the next place, and the first copy counts. The copies may differ
  * in their bytes, but each is all that its sources sent for its targets. An owner sends every
- * message at once, and its own part to its spares last. A spare sends a hop if that part is late.
- * So any one live runner of each place is enough, and {@link Asks} mends what is lost.
+ * message at once, and its own part to its spares last. A spare sends a hop if that part is late,
+ * and then its own part to the other two, so a round ends even at a runner that lags. So any one
+ * live runner of each place is enough, and {@link Asks} mends what is lost.
  */
 public final class Trees {
   /** What the trees ask of their node. */
@@ -387,10 +388,10 @@ public final class Trees {
       messages[digit] = seal(outgoing, digit, split);
       return () -> {
         out.send(crew.ownerAt(next), messages[digit]);
-        sendToSpares(next, messages[digit]);
+        sendIfFed(crew.sparesAt(next), messages[digit]);
       };
     }
-    boolean isCopied = asks != null && !crew.isSpare();
+    boolean isCopied = asks != null;
     if (isCopied) {
       messages[digit] = seal(outgoing, digit, split);
     }
@@ -403,16 +404,16 @@ public final class Trees {
                 new WireReader(WireWriter.encode(to -> split.write(digit, to))));
     return () -> {
       if (isCopied) {
-        sendToSpares(next, messages[digit]);
+        sendIfFed(crew.othersAt(next), messages[digit]);
       }
       arrive(outgoing.round, station.stop(next, stop.hop()), station.ownDigit(stop), own);
     };
   }
 
-  private void sendToSpares(int place, byte[] message) {
-    for (NodeId spare : crew.sparesAt(place)) {
-      if (out.feeds(spare)) {
-        out.send(spare, message);
+  private void sendIfFed(List<NodeId> runners, byte[] message) {
+    for (NodeId runner : runners) {
+      if (out.feeds(runner)) {
+        out.send(runner, message);
       }
     }
   }

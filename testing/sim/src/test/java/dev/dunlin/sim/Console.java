@@ -146,6 +146,16 @@ final class Console {
     return waiting;
   }
 
+  /** Starves these spares until they rest, which lasts for at least 15 s. */
+  void rest(List<NodeProcess> spares) {
+    for (NodeProcess spare : spares) {
+      Speed usual = spare.machine().speed();
+      spare.machine().setSpeed(usual.withCpuSlower(200));
+      awaitUntil(() -> spare.spareLagMillis().isEmpty());
+      spare.machine().setSpeed(usual);
+    }
+  }
+
   void awaitUntil(BooleanSupplier condition) {
     assertThat(scheduler.poll(condition, PATIENCE_MICROS)).isTrue();
   }

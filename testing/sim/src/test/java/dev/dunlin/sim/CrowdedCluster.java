@@ -14,14 +14,15 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * A large cluster as it runs on rented machines. Eight nodes share eight cores, of which the host
- * takes a tenth, and the work keeps those about 65% busy. Clients write and subscribe on all nodes
- * but a test's victims. See journal/slow-machines.md for the real runs that it is fitted to.
+ * A large cluster as it runs on rented machines. Up to eight nodes share as many cores, of which
+ * the host takes a tenth, and the work keeps those about 65% busy. Clients write and subscribe on
+ * all nodes but a test's victims. See journal/slow-machines.md for the real runs that it is fitted
+ * to.
  */
 final class CrowdedCluster {
   static final long SECOND = 1_000_000;
   static final double USUAL_STEAL = 0.1;
-  static final int NODES_ON_MACHINE = 8;
+  private static final int NODES_ON_MACHINE = 8;
 
   private static final long WRITE_MICROS_ON_NODE = 100_000;
   private static final int ROWS_PER_WRITE = 8;
@@ -36,12 +37,14 @@ final class CrowdedCluster {
   private final List<Phase> phases = new ArrayList<>();
   private Bystander clients;
 
+  /** Logs are wide, and so can be taken over, only on seven machines or more. */
   CrowdedCluster(int nodes, long seed) {
     this(nodes, (int) Math.ceil(Math.sqrt(nodes / 3.0)), seed);
   }
 
   CrowdedCluster(int nodes, int gridWidth, long seed) {
-    console = Console.onSharedCores(nodes, gridWidth, new Sharing(NODES_ON_MACHINE, 8), seed);
+    int sharers = Math.min(NODES_ON_MACHINE, nodes / 8);
+    console = Console.onSharedCores(nodes, gridWidth, new Sharing(sharers, sharers), seed);
     cluster = console.cluster;
     machines = cluster.sharedCores();
     Bystander.DEFINITIONS.forEach(

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +50,8 @@ class LatenessTest {
     NONE,
     /** Its operators take 1,000 times as long over a row. */
     SLOW_ROWS,
+    /** They take 5,000 times as long, and fall ever further behind. */
+    SLOWER_ROWS,
     /** All its work takes 150 times as long. */
     SLOW_CPU,
     /** Its link has 2.5 Mbit/s, and adds 20 ms each way. */
@@ -70,6 +73,7 @@ class LatenessTest {
   @CsvSource({
     "OWNER,    NONE,       50,   90",
     "OWNER,    SLOW_ROWS,  50,   90",
+    "OWNER,    SLOWER_ROWS, 50,  90",
     "OWNER,    SLOW_CPU,   50,  130",
     "OWNER,    SLOW_LINK, 130,  300",
     "OWNER,    SLOW_DISK,  50,   90",
@@ -117,6 +121,12 @@ class LatenessTest {
         harm,
         medianMillisMax,
         longestMillisMax);
+  }
+
+  /** Its spares send it its own parts, so no round waits for its workers, not even there. */
+  @Test
+  void soDoesOneOnAnOwnerWhoseWorkersCannotKeepUp() {
+    requireInTime(nodesThatAre(Victim.OWNER).getLast(), Victim.OWNER, Harm.SLOWER_ROWS, 60, 110);
   }
 
   /** Each keyed write of HTTP or SQL does this first. The names have their homes on all shards. */
@@ -193,6 +203,8 @@ class LatenessTest {
     switch (harm) {
       case NONE -> {}
       case SLOW_ROWS -> machine.setSpeed(Speed.USUAL.withRowNanos(1_000 * Speed.USUAL.rowNanos()));
+      case SLOWER_ROWS ->
+          machine.setSpeed(Speed.USUAL.withRowNanos(5_000 * Speed.USUAL.rowNanos()));
       case SLOW_CPU -> machine.setSpeed(Speed.USUAL.withCpuSlower(150));
       case SLOW_LINK -> machine.setSpeed(Speed.USUAL.withLinkSlower(400));
       case PAUSES -> {

@@ -7,6 +7,7 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.NodeProcess;
+import dev.dunlin.sim.world.Speed;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class NeedlessTermTest {
         () -> cluster.processes().stream().filter(this::isRunningSpare).count() == 8);
     List<NodeProcess> resting = List.of(runner(3, 1), runner(3, 2));
     resting.forEach(spare -> spare.machine().setLoad(0.99));
-    console.awaitUntil(() -> resting.stream().noneMatch(this::isRunningSpare));
+    console.rest(resting);
   }
 
   @AfterEach
@@ -69,7 +70,7 @@ class NeedlessTermTest {
   @Test
   void aSlowOwnerHandsOverOnlyOnceAnotherHasReplayed() {
     NodeProcess slow = runner(2, 0);
-    slow.machine().setLoad(0.99);
+    slow.machine().setSpeed(Speed.USUAL.withRowNanos(4_000_000));
     assertThat(console.scheduler.runUntil(() -> asksToHandOver(slow), 60 * SECOND)).isTrue();
     // Its spares would otherwise take the shard before the routing term has begun.
     List<NodeProcess> spares = List.of(runner(2, 1), runner(2, 2));

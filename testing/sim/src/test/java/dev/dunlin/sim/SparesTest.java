@@ -10,7 +10,6 @@ import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
-import dev.dunlin.sim.world.Traffic;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +25,9 @@ class SparesTest {
   private static final byte EXCHANGE_TAG = 4;
 
   private static final byte LOG_TAG = 2;
+
+  /** A worker at this speed cannot keep up. */
+  private static final Speed SLOW_ROWS = Speed.USUAL.withRowNanos(4_000_000);
 
   private final Console console = Console.withSpares(12, 2, Settings.DEFAULT);
   private final Cluster cluster = console.cluster;
@@ -132,8 +134,7 @@ class SparesTest {
   @Test
   void theShardGoesToTheSpareThatIsRunning() {
     long routing = roster().routing();
-    standby.machine().setLoad(0.95);
-    console.awaitUntil(() -> standby.spareLagMillis().isEmpty());
+    console.rest(List.of(standby));
     console.scheduler.runFor(3 * SECOND);
     cluster.stop(owner.machine(), Cluster.Ending.KILL);
     assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 2 * SECOND)).isTrue();
@@ -143,10 +144,7 @@ class SparesTest {
 
   @Test
   void aSpareWhoseLogIsBehindItsCheckpointAsksForANewRoutingTerm() {
-    List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.99));
-    console.awaitUntil(
-        () -> standby.spareLagMillis().isEmpty() && third.spareLagMillis().isEmpty());
-    standby.machine().setLoad(0.5);
+    console.rest(List.of(standby, third));
     console.awaitUntil(() -> standby.logLines().contains("it runs its shard as a spare again"));
     console.scheduler.runFor(SECOND / 10);
     standby.hold(message -> message[0] == LOG_TAG);
@@ -161,50 +159,55 @@ class SparesTest {
   @Test
   void aNewOwnerWhoseSpareWasRestingAsksForANewRoutingTerm() {
     long routing = roster().routing();
-    List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.95));
-    console.awaitUntil(
-        () -> standby.spareLagMillis().isEmpty() && third.spareLagMillis().isEmpty());
+    console.rest(List.of(standby, third));
+
     cluster.stop(owner.machine(), Cluster.Ending.KILL);
     assertThat(console.scheduler.poll(() -> roster().routing() > routing, 2 * SECOND)).isTrue();
   }
 
   @Test
-  void sparesRestWhileTheirMachinesAreCrowdedAndAreSentNoRows() {
-    double running = messagesInASecond();
-    cluster.machines().forEach(machine -> machine.setLoad(0.95));
-    console.awaitUntil(() -> runningSpares().isEmpty());
-    console.scheduler.runFor(SECOND);
-    assertThat(messagesInASecond()).isLessThan(running / 2);
+  void aSpareThatLagsOnACrowdedMachineRestsAndIsSentNoRowsUntilThereIsRoom() {
+    long running = exchangesInASecond(third);
 
-    cluster.machines().forEach(machine -> machine.setLoad(0.5));
+    third.machine().setLoad(0.9);
+    third.machine().setSpeed(SLOW_ROWS);
+    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 7 * SECOND)).isTrue();
+    third.machine().setSpeed(Speed.USUAL);
+    console.scheduler.runFor(SECOND);
+    assertThat(exchangesInASecond(third)).isLessThan(running / 10);
+    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isPresent(), 30 * SECOND))
+        .isFalse();
+
+    third.machine().setLoad(0.5);
     console.awaitUntil(() -> runningSpares().size() == 8);
   }
 
   @Test
-  void aSpareOnACrowdedMachineRestsSoonUnlessItHidesItsOwner() {
-    third.machine().setLoad(0.88);
-    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 9 * SECOND)).isTrue();
+  void noSpareRestsWhileItKeepsUp() {
+    cluster.machines().forEach(machine -> machine.setLoad(0.99));
 
-    standby.machine().setLoad(0.95);
-    owner.machine().setSpeed(Speed.USUAL.withRowNanos(2_500_000));
-    assertThat(console.scheduler.poll(() -> standby.spareLagMillis().isEmpty(), 15 * SECOND))
+    assertThat(console.scheduler.poll(() -> runningSpares().size() < 8, 15 * SECOND)).isFalse();
+  }
+
+  @Test
+  void theQuickerSpareOfAShardGoesOnThoughItLagsOnACrowdedMachine() {
+    List.of(standby, third).forEach(spare -> spare.machine().setLoad(0.99));
+    standby.machine().setSpeed(SLOW_ROWS.withRowNanos(2 * SLOW_ROWS.rowNanos()));
+    third.machine().setSpeed(SLOW_ROWS);
+
+    assertThat(console.scheduler.poll(() -> third.spareLagMillis().isEmpty(), 15 * SECOND))
         .isFalse();
+    assertThat(standby.spareLagMillis()).isEmpty();
   }
 
   @Test
-  void everyShardKeepsOneSpareWhileAllMachinesAreCrowded() {
-    cluster.machines().forEach(machine -> machine.setLoad(0.87));
-    console.scheduler.runFor(40 * SECOND);
-    assertThat(runningSpares()).hasSize(4);
-    assertThat(List.of(standby, third)).anyMatch(runningSpares()::contains);
-  }
-
-  @Test
-  void anOwnerOnACrowdedMachineGivesWayToTheSpareThatHasRoom() {
+  void anOwnerThatLagsGivesWayToTheSpareThatKeepsUp() {
     long routing = roster().routing();
-    owner.machine().setLoad(0.95);
-    standby.machine().setLoad(0.85);
-    assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 50 * SECOND)).isTrue();
+
+    owner.machine().setSpeed(SLOW_ROWS);
+    standby.machine().setSpeed(SLOW_ROWS);
+
+    assertThat(console.scheduler.poll(() -> !third.progress().isEmpty(), 12 * SECOND)).isTrue();
     console.scheduler.runFor(SECOND);
     assertThat(roster().routing()).isEqualTo(routing);
   }
@@ -247,10 +250,9 @@ class SparesTest {
 
   @Test
   void anOwnerThatCanNeverKeepUpGivesWayToItsSpare() {
-    // A new owner is not judged.
-    console.scheduler.runFor(30 * SECOND);
-    owner.machine().setSpeed(Speed.USUAL.withRowNanos(4_000_000));
-    assertThat(console.scheduler.poll(() -> !standby.progress().isEmpty(), 8 * SECOND)).isTrue();
+
+    owner.machine().setSpeed(SLOW_ROWS);
+    assertThat(console.scheduler.poll(() -> !standby.progress().isEmpty(), 12 * SECOND)).isTrue();
   }
 
   @Test
@@ -265,10 +267,14 @@ class SparesTest {
     return home.database().status().version() - before;
   }
 
-  private double messagesInASecond() {
-    Traffic traffic = cluster.network().startCounting();
+  private long exchangesInASecond(NodeProcess receiver) {
+    long[] count = {0};
+    receiver.hold(message -> {
+      count[0] += isExchange(message) ? 1 : 0;
+      return false;
+    });
     console.scheduler.runFor(SECOND);
-    return traffic.mean().messages();
+    return count[0];
   }
 
   private static boolean isExchange(byte[] message) {

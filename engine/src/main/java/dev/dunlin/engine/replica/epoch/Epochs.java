@@ -252,7 +252,7 @@ public final class Epochs {
   public boolean isLive() {
     return start != null
         && catalogHistory.current() > start.firstLive()
-        && finished() >= start.safeCut();
+        && finishedHere() >= start.safeCut();
   }
 
   /**
@@ -302,10 +302,18 @@ public final class Epochs {
     return commonEpoch;
   }
 
-  /**
-   * The last epoch that this node has finished. A shard that it inherits does not set that back.
-   */
+  /** The last epoch that the quickest runner of each of its shards has finished. */
   public long finished() {
+    long quickest = Long.MAX_VALUE;
+    for (LocalShard localShard : localShards.running()) {
+      quickest =
+          Math.min(quickest, Math.max(localShard.finished(), spares.finished(localShard.id())));
+    }
+    return Math.max(finishedHere(), start == null ? 0 : quickest);
+  }
+
+  /** The last that this node or its owner has. A shard that it inherits does not set that back. */
+  public long finishedHere() {
     if (spare != null) {
       long ownersFinished = spare.lead().map(Lead::finished).orElse(0L);
       return Math.max(ownersFinished, localShards.running().getFirst().finished());
@@ -497,9 +505,6 @@ public final class Epochs {
       trim();
     }
     straggling.waited(pace.unfinishedMillis());
-    long outrunMillis = spares.outrunMillis();
-    straggling.wasOutrun(outrunMillis);
-    pace.setOutrun(outrunMillis > 0);
     pace.setCutAwaited(localShards.isCutAwaited() || catalogHistory.safeCut() < safeCutWanted);
     localShards.allowWarming((isPromoted || timeline.isOver()) && pace.isPrompt());
     if (hasCaughtUp()) {
@@ -685,7 +690,7 @@ public final class Epochs {
     readAhead = barrier.readAhead().slowestOf(shardCount());
     straggling.heard(barrier.nodesByCost());
     pace.adjust(barrier.shortages());
-    diskFull.heard(barrier.shortages(), finished(), safeCut);
+    diskFull.heard(barrier.shortages(), finishedHere(), safeCut);
     safeCut = Math.max(safeCut, barrier.storedCut());
   }
 

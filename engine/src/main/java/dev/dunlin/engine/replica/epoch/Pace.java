@@ -40,9 +40,6 @@ public final class Pace {
 
   private static final int HOLDS_IN_EPOCH = 10;
 
-  /** An owner that a spare hides may be so many times as far behind, before it slows all down. */
-  private static final int OUTRUN_FACTOR = 5;
-
   private record Closing(long epoch, long atMillis) {}
 
   private final long epochMillis;
@@ -70,7 +67,7 @@ public final class Pace {
   private long waryUntilMillis = Long.MIN_VALUE;
   private boolean hasInputSinceCut;
   private boolean isHurried;
-  private boolean isOutrun;
+
   private long wanted;
   private long wantedForReader;
   private long wantedInTime;
@@ -129,12 +126,7 @@ public final class Pace {
 
   /** Whether so many closed and unfinished epochs are more than is usual. */
   boolean isBehind(long unfinishedCount) {
-    return unfinishedCount > (isOutrun ? OUTRUN_FACTOR : 1) * (long) unfinishedMax;
-  }
-
-  /** Says whether a spare is ahead of this node, so that no result waits for its workers. */
-  void setOutrun(boolean outrun) {
-    isOutrun = outrun;
+    return unfinishedCount > unfinishedMax;
   }
 
   /** This node's shards have finished this epoch. */

@@ -14,8 +14,7 @@ import java.util.function.Consumer;
  * if it gets little CPU time, its workers are busy and its cost is far above the usual one.
  * Overload makes all nodes busy, and none slow.
  *
- * <p>A spare that stays ahead of the node is better evidence, since it has the same rows and keys.
- * The node's cost must then only be above the usual one, as reads load every owner and no spare.
+ * <p>A cluster with spares has better evidence, and goes by that instead.
  */
 public final class Straggling {
   /** How long each measurement takes. */
@@ -46,12 +45,6 @@ public final class Straggling {
    */
   private static final double CPU_PART_MAX = 0.4;
 
-  /** More than a collection's pause. A spare that is less far ahead hides its owner's delay. */
-  private static final long OUTRUN_MILLIS_MIN = 400;
-
-  /** About 1.7 times the usual cost. */
-  private static final long OUTRUN_STEPS_MIN = 6;
-
   private static final int WINDOWS_TO_SLOW = 5;
 
   /** A node that has gained a shard is not judged yet, since its compiler may still be busy. */
@@ -81,7 +74,7 @@ public final class Straggling {
   private double lastShare;
   private double busyPart;
   private long longestEpochMillis;
-  private long longestOutrunMillis;
+
   private long markMillis = FIRST_MARK_MILLIS;
 
   /** How long it will stay as it is, whatever is measured. */
@@ -107,9 +100,9 @@ public final class Straggling {
     boolean hasGained = share > lastShare * (1 + 1e-6);
     lastShare = share;
     boolean hasLateEpochs = longestEpochMillis >= LATE_MILLIS_MIN;
-    boolean isOutrun = longestOutrunMillis >= OUTRUN_MILLIS_MIN;
+
     longestEpochMillis = 0;
-    longestOutrunMillis = 0;
+
     restMillis =
         Math.max(
             hasGained ? SETTLING_MILLIS : 0,
@@ -124,8 +117,6 @@ public final class Straggling {
         busyPart >= (hasLateEpochs ? BUSY_PART_MIN : SATURATED_PART_MIN)
             && excess >= SLOW_STEPS_MIN
             && (double) cpuMillisPerCore <= CPU_PART_MAX * (double) windowMillis;
-    // A task is timed when it ends, so a later window of a long one may show no cost.
-    seemsSlow |= isOutrun && (excess >= OUTRUN_STEPS_MIN || slowWindows > 0);
     // One odd window, as of a garbage collection, does not start the count again.
     slowWindows = seemsSlow ? slowWindows + 1 : Math.max(0, slowWindows - 1);
     if (isSlow) {
@@ -142,11 +133,6 @@ public final class Straggling {
   /** Takes how long ago the oldest unfinished epoch closed. */
   void waited(long millis) {
     longestEpochMillis = Math.max(longestEpochMillis, millis);
-  }
-
-  /** Takes how long ago a spare finished an epoch that this node has not. */
-  void wasOutrun(long millis) {
-    longestOutrunMillis = Math.max(longestOutrunMillis, millis);
   }
 
   /** The part of the last window in which the mean worker with a shard was busy. */

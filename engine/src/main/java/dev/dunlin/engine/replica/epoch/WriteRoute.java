@@ -127,6 +127,9 @@ public final class WriteRoute {
   private final Set<ShardEpoch> declinedWhole = new HashSet<>();
   private final NavigableSet<Long> unanswered = new TreeSet<>();
 
+  /** The epochs that another runner of its shard has answered before their rows came here. */
+  private final NavigableSet<Long> answeredFirst = new TreeSet<>();
+
   /** The shards whose last {@link Command.Decline} since a close was of all rows. */
   private final Set<ShardId> declining = new HashSet<>();
 
@@ -176,6 +179,7 @@ public final class WriteRoute {
     answers.keySet().removeIf(key -> key.epoch() <= epoch);
     declinedWhole.removeIf(key -> key.epoch() <= epoch);
     unanswered.headSet(epoch, true).clear();
+    answeredFirst.headSet(epoch, true).clear();
   }
 
   /** How many members have heard from this node since it had this epoch open, by the last round. */
@@ -300,7 +304,9 @@ public final class WriteRoute {
       answer.isJudged = true;
     }
     answers.put(key, answer);
-    unanswered.add(epoch);
+    if (!answeredFirst.remove(epoch)) {
+      unanswered.add(epoch);
+    }
   }
 
   /** A shard has applied an epoch's rows. Nobody waits for those of an earlier routing term. */
@@ -347,7 +353,9 @@ public final class WriteRoute {
     // Silence would acknowledge a row that a bug had dropped on the way.
     long rowBalance = countIn(BALANCE_LANE, sections);
     check(rowBalance == 0, "%d rows of epoch %d have reached no shard", rowBalance, epoch);
-    unanswered.remove(epoch);
+    if (!unanswered.remove(epoch)) {
+      answeredFirst.add(epoch);
+    }
     earlyAnswers.put(epoch, sections);
     passAnswersOn();
   }

@@ -7,7 +7,6 @@ import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.machine.protocol.Routes;
-import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
@@ -19,7 +18,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,8 @@ final class OwnSteps implements StepSource, Spare {
   private final CatalogHistory catalogHistory;
 
   private final Post post;
-  private final Supplier<Strain> strain;
+
+  private final IntSupplier lostPercent;
   private final Runnable canGoOn;
   private Ring ring;
   private Shard shard;
@@ -65,6 +65,7 @@ final class OwnSteps implements StepSource, Spare {
   private static final class Reading {
     final LogTail tail;
     final Backlog backlog;
+    final Gap overOwner = new Gap();
 
     /** The rows of the write route, until their epoch is finished. */
     final NavigableMap<Long, Forwarded> forwarded = new TreeMap<>();
@@ -90,9 +91,10 @@ final class OwnSteps implements StepSource, Spare {
       InputLog log,
       CatalogHistory catalogHistory,
       Post post,
-      Supplier<Strain> strain,
+      IntSupplier lostPercent,
       Runnable canGoOn) {
-    this.strain = strain;
+    this.lostPercent = lostPercent;
+
     this.canGoOn = canGoOn;
     this.ring = ring;
     this.shard = shard;
@@ -260,13 +262,17 @@ final class OwnSteps implements StepSource, Spare {
     reading.forwarded.headMap(backlog.droppedThrough(), true).clear();
     reading.heardThrough = heardThrough(Math.max(reading.heardThrough, backlog.droppedThrough()));
     boolean isSuccessor = shard.successor().equals(Optional.of(self));
+    reading.overOwner.firstFinished(finished, nowMillis());
+    long aheadMillis = reading.overOwner.millis(backlog.ownerFinished(), nowMillis());
     ReplicaMessage.Need need =
         new ReplicaMessage.Need(
             shard.id(),
+            ring.roster().routing(),
             reading.heardThrough,
             finished,
             isSuccessor ? backlog.after : 0,
-            strain.get());
+            finished == 0 ? 0 : aheadMillis,
+            lostPercent.getAsInt());
     if (!need.equals(toldNeed) || nowMillis() - toldAtMillis >= REPEAT_NEED_MILLIS) {
       toldNeed = need;
       toldAtMillis = nowMillis();

@@ -4,7 +4,6 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.Step;
 import java.util.List;
 
@@ -43,8 +42,18 @@ sealed interface ReplicaMessage
    * @param heardThrough it has all rows up to this epoch
    * @param finished the last epoch that it has run, or 0
    * @param awaitedCut a planned move waits until a cut from this epoch on is safe, or 0
+   * @param aheadMillis how long ago it finished an epoch that the owner has not, or 0. The spare
+   *     times that, since an owner whose event loop is behind hears of everything late
+   * @param lostPercent of the last seconds, in which its event loop was overdue
    */
-  record Need(ShardId shard, long heardThrough, long finished, long awaitedCut, Strain strain)
+  record Need(
+      ShardId shard,
+      long routing,
+      long heardThrough,
+      long finished,
+      long awaitedCut,
+      long aheadMillis,
+      int lostPercent)
       implements ReplicaMessage {}
 
   /** A spare tells all that send it rows to stop that for so long, or with 0 to go on at once. */
@@ -71,13 +80,14 @@ sealed interface ReplicaMessage
               .writeLong(lead.storedCut())
               .writeLong(lead.shortages());
       case Rest rest -> out.writeByte(4).writeLong(rest.millis());
-      case Need need -> {
-        out.writeByte(3)
-            .writeLong(need.heardThrough())
-            .writeLong(need.finished())
-            .writeLong(need.awaitedCut());
-        need.strain().write(out);
-      }
+      case Need need ->
+          out.writeByte(3)
+              .writeLong(need.routing())
+              .writeLong(need.heardThrough())
+              .writeLong(need.finished())
+              .writeLong(need.awaitedCut())
+              .writeLong(need.aheadMillis())
+              .writeInt(need.lostPercent());
     }
   }
 
@@ -104,7 +114,15 @@ sealed interface ReplicaMessage
               in.readLong(),
               in.readLong(),
               in.readLong());
-      case 3 -> new Need(shard, in.readLong(), in.readLong(), in.readLong(), Strain.read(in));
+      case 3 ->
+          new Need(
+              shard,
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readInt());
       case 4 -> new Rest(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of message for a replica " + tag);
     };

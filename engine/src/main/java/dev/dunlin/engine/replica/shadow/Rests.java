@@ -6,48 +6,46 @@ import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Says when a node is to stop running its spare, which then falls behind and is only kept warm from
- * checkpoints. A spare costs as much CPU as an owner, and must not take that from the owners on its
- * machine, or from its own event loop, which follows the log. It affects only speed.
+ * Says when a node is to stop running its spare, which is then only kept warm from checkpoints. It
+ * affects only speed.
  *
- * <p>A shard with no running spare has nobody to hide its owner, and its owner's death stops all
- * results for seconds. So a shard's last spare bears far more than the first that rests.
+ * <p>A spare that the shard's other spare has left behind hides no delay. If its machine is
+ * crowded, it also takes CPU time from runners that do, so it rests. The quicker spare of a shard
+ * goes on however busy its machine is, since the owner's death would otherwise stop all results.
  *
  * <p>All nodes of a machine see the same load. Each waits a random time before it acts on that, so
  * they stop and start one by one, and as many run as the machine has room for.
  */
 final class Rests {
-  /**
-   * What a spare bears. Loads are parts of the machine, with what its host takes. Epochs grow and
-   * builds slow down at a far lower load, so a cluster that is busy all over tries those first.
-   *
-   * @param crowdedLoad above this it rests
-   * @param roomyLoad below this it starts again. It then needs more CPU, since its caches are cold
-   * @param lateMillis it rests if all ticks of its event loop have been late for so long
-   */
-  private record Limits(double crowdedLoad, double roomyLoad, long lateMillis) {}
+  /** Loads are parts of the machine, with what its host takes. Epochs grow at a far lower one. */
+  private static final double CROWDED_LOAD = 0.85;
 
-  private static final Limits OF_EITHER = new Limits(0.85, 0.75, 1_000);
-  private static final Limits OF_LAST = new Limits(0.94, 0.88, 10_000);
+  /** A spare that starts again needs more CPU time than usual, to catch up. */
+  private static final double ROOMY_LOAD = 0.7;
 
-  private static final long SAMPLE_MILLIS = 1_000;
+  /** A spare hears of the other's progress once a tick, so it cannot tell much less. */
+  private static final long OUTRUN_MILLIS_MIN = 200;
 
-  /**
-   * A spare is of most use in a brief shortage, so only one of this many samples stops it. The
-   * random wait is up to as long, and a shard's standby waits as long again.
-   */
-  private static final int PATIENCE_SAMPLES = 4;
+  private static final long SAMPLE_MILLIS = 500;
+
+  /** So many samples in a row stop a spare, and up to twice as many more at random. */
+  private static final int PATIENCE_SAMPLES = 3;
 
   /** So many times as long while views are built, since the build should give way first. */
   private static final int BUILDING_FACTOR = 4;
 
   /** Spares return within so many samples. */
-  private static final int RETURN_SAMPLES = 10;
+  private static final int RETURN_SAMPLES = 30;
 
   /** One pause makes one tick late. A loop that falls behind gets ever longer ones. */
   private static final int LATE_TICKS_MIN = 3;
 
   private static final double LATE_FACTOR = 1.5;
+
+  /** It rests if all ticks of its event loop, which follows the log, have been late for so long. */
+  private static final long LATE_MILLIS = 1_000;
+
+  private static final long LATE_MILLIS_OF_LAST = 10_000;
 
   /** Each rest is twice as long as the last, between these bounds. */
   private static final long REST_MILLIS_MIN = 15_000;
@@ -61,11 +59,10 @@ final class Rests {
    * How things stand with the spare's shard.
    *
    * @param isLast whether no other spare runs it
-   * @param isAhead whether the spare has just been well ahead of its owner. It then hides that, and
-   *     is worth more than its CPU
+   * @param outrunMillis how long ago the other spare finished an epoch that this one has not, or 0
    * @param isBuilding whether some view is being built
    */
-  record Standing(boolean isStandby, boolean isLast, boolean isAhead, boolean isBuilding) {}
+  record Standing(boolean isLast, long outrunMillis, boolean isBuilding) {}
 
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
@@ -83,7 +80,6 @@ final class Rests {
   private long restMillis;
   private long changedAtMillis;
   private boolean isResting;
-  private boolean wasAhead;
 
   Rests(DoubleSupplier machineLoad, RandomGenerator random, long tickMillis, Consumer<String> log) {
     this.tickMillis = tickMillis;
@@ -98,44 +94,46 @@ final class Rests {
 
   /** Call at each tick, on a node that has a shard to run as a spare. */
   void review(Standing standing, long nowMillis) {
-    wasAhead |= standing.isAhead();
-    Limits limits = standing.isLast() ? OF_LAST : OF_EITHER;
     boolean isLate =
         nowMillis - tickedAtMillis.orElse(nowMillis) > LATE_FACTOR * (double) tickMillis;
     lateTicks = isLate ? lateTicks + 1 : 0;
     onTimeAtMillis = isLate ? onTimeAtMillis : nowMillis;
     tickedAtMillis = OptionalLong.of(nowMillis);
-    if (lateTicks >= LATE_TICKS_MIN && nowMillis - onTimeAtMillis >= limits.lateMillis()) {
+    if (lateTicks >= LATE_TICKS_MIN
+        && nowMillis - onTimeAtMillis >= (standing.isLast() ? LATE_MILLIS_OF_LAST : LATE_MILLIS)) {
       begin("its event loop keeps being late", nowMillis);
     }
+
     if (sampledAtMillis.isEmpty() || nowMillis - sampledAtMillis.getAsLong() >= SAMPLE_MILLIS) {
       sampledAtMillis = OptionalLong.of(nowMillis);
-      sample(standing, limits, nowMillis);
+      sample(standing, nowMillis);
     }
   }
 
-  private void sample(Standing standing, Limits limits, long nowMillis) {
+  private void sample(Standing standing, long nowMillis) {
     double load = machineLoad.getAsDouble();
     boolean callsForChange =
         isResting
-            ? load < limits.roomyLoad()
+            ? (load < ROOMY_LOAD || standing.isLast())
                 && lateTicks < LATE_TICKS_MIN
                 && nowMillis - changedAtMillis >= restMillis
-            : load > limits.crowdedLoad() && !wasAhead;
-    wasAhead = false;
+            : load > CROWDED_LOAD
+                && !standing.isLast()
+                && standing.outrunMillis() >= OUTRUN_MILLIS_MIN;
     streak = callsForChange ? streak + 1 : 0;
     if (streak == 1) {
-      randomSamples = random.nextInt(isResting ? RETURN_SAMPLES : PATIENCE_SAMPLES);
+      randomSamples = random.nextInt(isResting ? RETURN_SAMPLES : 2 * PATIENCE_SAMPLES);
     }
-    int patience =
-        PATIENCE_SAMPLES
-            * (standing.isStandby() ? 2 : 1)
-            * (standing.isBuilding() ? BUILDING_FACTOR : 1);
+
     if (isResting && streak > randomSamples) {
       log.accept("it runs its shard as a spare again");
       change(nowMillis);
-    } else if (streak >= randomSamples + patience) {
-      begin("its machine is %d%% busy".formatted(Math.round(100 * load)), nowMillis);
+    } else if (streak
+        >= randomSamples + PATIENCE_SAMPLES * (standing.isBuilding() ? BUILDING_FACTOR : 1)) {
+      begin(
+          "its machine is %d%% busy, and the other spare is %d ms ahead"
+              .formatted(Math.round(100 * load), standing.outrunMillis()),
+          nowMillis);
     }
   }
 

@@ -87,11 +87,6 @@ final class ShardReplica {
     return backlog != null && backlog.ownerLagMillis(nowMillis()) > OWNER_LAG_MILLIS_MAX;
   }
 
-  /** Whether it is ahead of the owner by more than the epoch of which word may be on its way. */
-  boolean isAhead() {
-    return backlog != null && isConnected && localShard.finished() > backlog.ownerFinished() + 1;
-  }
-
   /** Whether anybody could notice its takeover. */
   boolean hasWrites() {
     return readiness.hasWrites();

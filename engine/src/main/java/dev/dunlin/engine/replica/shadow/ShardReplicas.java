@@ -43,6 +43,9 @@ public final class ShardReplicas {
 
   private static final long REPEAT_REST_MILLIS = 3_000;
 
+  /** A spare that is further ahead of the standby should inherit the shard in its place. */
+  private static final int HEIR_LEAD_EPOCHS = 6;
+
   /** {@code whole} is the roster's shard, of which the replica may be a half. */
   private record Running(ShardReplica replica, Shard whole, Urgency urgency) {}
 
@@ -82,7 +85,7 @@ public final class ShardReplicas {
     this.log = log;
     this.out = out;
     mirrors = new Mirrors(environment, localShards, this::prepare);
-    spares = new Spares(this::prepare, environment);
+    spares = new Spares(this::prepare, environment, tickMillis);
     rests =
         new Rests(
             environment.machineLoad(),
@@ -121,23 +124,20 @@ public final class ShardReplicas {
 
   /**
    * Whether its spare could go on as a shard's owner, and the standby, which would get it, not or
-   * far worse.
+   * only from far behind.
    */
   public boolean isBestHeirOf(Shard shard) {
     Placed now = placed;
-    LocalShard copy = runningSpare().map(ShardReplica::localShard).orElse(null);
+    Optional<LocalShard> copy =
+        runningSpare().map(ShardReplica::localShard).filter(own -> own.id().equals(shard.id()));
     return now != null
-        && copy != null
-        && copy.id().equals(shard.id())
+        && copy.isPresent()
         && shard
             .standby()
             .filter(node ->
                 !node.equals(now.self())
-                    && (spares.isBehind(shard.id(), node, copy.finished())
-                        || spares
-                            .strainIfRunning(shard.id(), node)
-                            .map(strain -> strain.isFarWorseThan(spares.strain()))
-                            .orElse(true)))
+                    && spares.finished(shard.id(), node)
+                        < Math.max(1, copy.get().finished() - HEIR_LEAD_EPOCHS))
             .isPresent();
   }
 
@@ -221,7 +221,7 @@ public final class ShardReplicas {
               log,
               localShards.catalogHistory(),
               this::prepare,
-              spares::strain,
+              spares::lostPercent,
               this::queueAdvance);
     }
     return ownSteps;
@@ -286,6 +286,7 @@ public final class ShardReplicas {
   }
 
   public void tick() {
+    spares.tick();
     Placed now = placed;
     if (now != null) {
       tick(now);
@@ -302,9 +303,13 @@ public final class ShardReplicas {
   private void tick(Placed now) {
     hasRoomToOpen = localShards.copiesRecentBytes() <= environment.memory().recentBytesMax() / 2;
     boolean wasResting = rests.isResting();
+    if (now.ring().roster().isSlow(now.self())
+        && localShards.owned().isEmpty()
+        && localShards.hasSpares()) {
+      rests.begin("it is marked slow", environment.eventLoop().nowMillis());
+    }
     now.spare()
-        .ifPresent(
-            shard -> rests.review(standingOf(shard, now), environment.eventLoop().nowMillis()));
+        .ifPresent(shard -> rests.review(standingOf(shard), environment.eventLoop().nowMillis()));
     advance();
     for (Running one : running.values()) {
       one.replica().tick(!awaitedCopies(one.whole(), now.self()).isEmpty());
@@ -322,13 +327,14 @@ public final class ShardReplicas {
     now.spare().ifPresent(this::announceRest);
   }
 
-  private Rests.Standing standingOf(Shard spare, Placed now) {
+  private Rests.Standing standingOf(Shard spare) {
     Running one = running.get(spare.id());
     return new Rests.Standing(
-        spare.standby().equals(Optional.of(now.self())),
-        spare.group().stream()
-            .noneMatch(node -> !node.equals(now.self()) && spares.isRunning(spare.id(), node)),
-        one != null && one.replica().isAhead(),
+        spare.group().stream().allMatch(node -> spares.finished(spare.id(), node) == 0),
+        spares.aheadOfOwnMillis(
+            one == null || !one.replica().isRunning()
+                ? Long.MAX_VALUE
+                : one.replica().localShard().finished()),
         !localShards.catalogHistory().epochCatalog().building().isEmpty());
   }
 

@@ -6,7 +6,6 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
-import dev.dunlin.engine.machine.protocol.Strain;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
@@ -14,9 +13,7 @@ import dev.dunlin.overlay.Runners;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +25,16 @@ public final class Spares {
   /** A spare repeats its need, so one that is silent for this long is resting or gone. */
   private static final long NEED_MILLIS_MAX = 5_000;
 
-  /** A spare tells its progress once a tick, so one that keeps up may seem so far behind. */
-  private static final int LEVEL_EPOCHS = 10;
+  /** An owner is behind a spare that is so far ahead, which is more than a collection's pause. */
+  private static final long AHEAD_MILLIS_MIN = 500;
 
-  /** A spare that is further ahead of the standby should inherit the shard in its place. */
-  private static final int HEIR_LEAD_EPOCHS = 6;
+  /** It is too if it keeps standing still, which shows in each close and in no lasting lag. */
+  private static final int LOST_PERCENT_MIN = 25;
+
+  /** An owner's event loop has about twice the work of a spare's. */
+  private static final int LOST_FACTOR_MIN = 3;
+
+  private static final double AVERAGED_MILLIS = 2_000;
 
   private record Copy(ShardId shard, NodeId node) {}
 
@@ -50,16 +52,21 @@ public final class Spares {
   /** For each owned shard that has resumed in the present routing term. */
   private final Map<ShardId, Lead> leads = new HashMap<>();
 
-  /** For those, when word came that a spare had finished each epoch which this node has not. */
-  private final Map<ShardId, NavigableMap<Long, Long>> outrunAtMillis = new HashMap<>();
+  /** Between the other spare of this node's shard, and its own. */
+  private final Gap overOwn = new Gap();
 
   private final Map<NodeId, Long> restingUntilMillis = new HashMap<>();
 
   private final Map<ShardId, Readings> readings = new HashMap<>();
   private @Nullable Placed placed;
-  private Strain strain = Strain.NONE;
 
-  Spares(Post post, Environment environment) {
+  private final long tickMillis;
+  private long tickedAtMillis;
+  private double lostPart;
+
+  Spares(Post post, Environment environment, long tickMillis) {
+    this.tickMillis = tickMillis;
+    tickedAtMillis = environment.eventLoop().nowMillis();
 
     this.post = post;
 
@@ -75,14 +82,13 @@ public final class Spares {
             lead.routing() != ring.roster().routing()
                 || !ring.shard(lead.shard()).owner().equals(self));
     readings.keySet().retainAll(leads.keySet());
-    outrunAtMillis.keySet().retainAll(leads.keySet());
+
     needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
   }
 
   void suspend() {
     placed = null;
     leads.clear();
-    outrunAtMillis.clear();
   }
 
   /** An owned shard's barrier has said this. Its spares' are to say the same. */
@@ -99,50 +105,56 @@ public final class Spares {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Whether a spare has last said that it is well short of an epoch, or has said nothing. */
-  boolean isBehind(ShardId shard, NodeId spare, long epoch) {
-    Heard heard = needs.get(new Copy(shard, spare));
-    return heard == null || heard.need().finished() + HEIR_LEAD_EPOCHS < epoch;
+  /** The last epoch that another node's spare of a shard has finished, or 0 if none is running. */
+  public long finished(ShardId shard) {
+    long finished = 0;
+    for (Copy copy : needs.keySet()) {
+      finished = Math.max(finished, finished(shard, copy.node()));
+    }
+    return finished;
   }
 
-  /** Whether a spare has lately said that it runs a shard. */
-  boolean isRunning(ShardId shard, NodeId spare) {
-    return strainIfRunning(shard, spare).isPresent();
+  /** The same of one spare. */
+  long finished(ShardId shard, NodeId spare) {
+    return ifRunning(new Copy(shard, spare)).map(ReplicaMessage.Need::finished).orElse(0L);
   }
 
-  Optional<Strain> strainIfRunning(ShardId shard, NodeId spare) {
-    return Optional.ofNullable(needs.get(new Copy(shard, spare)))
-        .filter(heard -> heard.need().finished() > 0)
+  /** Whether a shard that this node owns has a spare which does clearly better. */
+  public boolean isOwnerOutdone() {
+    return needs.keySet().stream()
+        .filter(copy -> leads.containsKey(copy.shard()))
+        .flatMap(copy -> ifRunning(copy).stream())
+        .filter(need -> need.finished() > 0)
+        .anyMatch(need ->
+            need.aheadMillis() >= AHEAD_MILLIS_MIN
+                || lostPercent()
+                    >= Math.max(LOST_PERCENT_MIN, LOST_FACTOR_MIN * need.lostPercent()));
+  }
+
+  void tick() {
+    double millis = (double) Math.max(tickMillis, clock.nowMillis() - tickedAtMillis);
+    tickedAtMillis = clock.nowMillis();
+    lostPart +=
+        Math.min(1, millis / AVERAGED_MILLIS) * (1 - (double) tickMillis / millis - lostPart);
+  }
+
+  /** The part of the last seconds in which this node's event loop was overdue. */
+  public int lostPercent() {
+    return (int) Math.round(100 * lostPart);
+  }
+
+  /** How far the other spare is ahead of this node's, which has finished this epoch. */
+  long aheadOfOwnMillis(long finished) {
+    return overOwn.millis(finished, clock.nowMillis());
+  }
+
+  private Optional<ReplicaMessage.Need> ifRunning(Copy copy) {
+    Placed now = placed;
+    return Optional.ofNullable(needs.get(copy))
         .filter(heard -> clock.nowMillis() - heard.atMillis() < NEED_MILLIS_MAX / 2)
-        .map(heard -> heard.need().strain());
-  }
-
-  /** That of each spare which keeps up with one of this node's shards. */
-  public List<Strain> strains() {
-    return recentNeeds()
-        .filter(need -> leads.containsKey(need.shard()) && need.finished() > 0)
-        .filter(need ->
-            need.finished() + LEVEL_EPOCHS >= requireNonNull(leads.get(need.shard())).finished())
-        .map(ReplicaMessage.Need::strain)
-        .toList();
-  }
-
-  /** This node's own, which its spare tells the shard's other runners. */
-  public void setStrain(Strain own) {
-    strain = own;
-  }
-
-  Strain strain() {
-    return strain;
-  }
-
-  /** For how long some spare has been ahead of this node, which owns its shard, or 0. */
-  public long outrunMillis() {
-    return outrunAtMillis.values().stream()
-        .filter(at -> !at.isEmpty())
-        .mapToLong(at -> clock.nowMillis() - at.firstEntry().getValue())
-        .max()
-        .orElse(0);
+        .map(Heard::need)
+        .filter(need -> now != null && need.routing() == now.ring().roster().routing())
+        .filter(_ -> !isResting(copy.node()));
   }
 
   /** An owned shard goes on in a new routing term. See {@link Lead}. */
@@ -154,8 +166,7 @@ public final class Spares {
   void finished(LocalShard owned, long epoch) {
     Lead last = leads.get(owned.id());
     if (last != null) {
-      Optional.ofNullable(outrunAtMillis.get(owned.id()))
-          .ifPresent(at -> at.headMap(epoch, true).clear());
+
       lead(owned, last.resentAfter(), last.firstLive(), epoch);
     }
   }
@@ -163,11 +174,8 @@ public final class Spares {
   void receive(NodeId from, ReplicaMessage.Need need) {
     if (sparesOf(need.shard()).contains(from)) {
       needs.put(new Copy(need.shard(), from), new Heard(need, clock.nowMillis()));
-      Lead lead = leads.get(need.shard());
-      if (lead != null && need.finished() > lead.finished()) {
-        outrunAtMillis
-            .computeIfAbsent(need.shard(), _ -> new TreeMap<>())
-            .putIfAbsent(need.finished(), clock.nowMillis());
+      if (sparesOf(need.shard()).contains(requireNonNull(placed).self())) {
+        overOwn.firstFinished(need.finished(), clock.nowMillis());
       }
     }
   }
@@ -181,6 +189,7 @@ public final class Spares {
     Placed now = requireNonNull(placed);
     NodeId owner = now.ring().shard(rest.shard()).owner();
     post.prepare(owner, rest).run();
+    now.runners().sparesOf(owner).forEach(spare -> post.prepare(spare, rest).run());
     for (NodeId neighbour : new Grid(now.ring().roster()).neighbours(owner)) {
       post.prepare(neighbour, rest).run();
       now.runners().sparesOf(neighbour).forEach(spare -> post.prepare(spare, rest).run());

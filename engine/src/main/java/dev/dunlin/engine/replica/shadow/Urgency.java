@@ -10,6 +10,8 @@ import dev.dunlin.overlay.Shard;
 enum Urgency {
   /** A slow owner holds the versions up for longer than a cold successor does. */
   SLOW_OWNER(4_000),
+  /** Spares hide a slow owner, and a successor with no state would stop all results. */
+  SLOW_AMONG_SPARES(60_000),
 
   /** The process waits a minute. If it is killed sooner, that costs no more than a cold move. */
   STOP(50_000),
@@ -27,13 +29,13 @@ enum Urgency {
   }
 
   boolean isPressing() {
-    return this == SLOW_OWNER || this == STOP;
+    return this == SLOW_OWNER || this == SLOW_AMONG_SPARES || this == STOP;
   }
 
   static Urgency of(Shard shard, Roster roster) {
     Member owner = roster.member(shard.owner()).orElseThrow();
     if (owner.slow() && !shard.splitting()) {
-      return SLOW_OWNER;
+      return roster.hasGuests() ? SLOW_AMONG_SPARES : SLOW_OWNER;
     } else if (owner.stopping()) {
       return STOP;
     }
