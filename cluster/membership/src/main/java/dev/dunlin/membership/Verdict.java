@@ -1,15 +1,23 @@
 package dev.dunlin.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.NodeId;
+import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Whom a set of change requests finds to have failed.
+ *
+ * <p>The nodes of one machine share its CPU and its network, and so lose the same peers. They count
+ * as one accuser, or a single starved machine could vote out any node that it cannot reach.
  *
  * @param down the clearest case first
  * @param isUnsettled whether there are complaints about others too, which may soon be verdicts
@@ -18,7 +26,15 @@ import java.util.TreeMap;
 record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
   private static final int ACCUSERS_MIN = 2;
 
-  private record Charge(NodeId by, NodeId about, ChangeRequest.Trouble trouble) {
+  /** With fewer machines, too few would be left to accuse one, so each node counts as a machine. */
+  private static final int MACHINES_MIN = 4;
+
+  private record Charge(
+      NodeId by,
+      String byMachine,
+      NodeId about,
+      String aboutMachine,
+      ChangeRequest.Trouble trouble) {
     boolean involves(NodeId node) {
       return by.equals(node) || about.equals(node);
     }
@@ -29,11 +45,21 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
    * @param restarted members whose named process is known to be gone
    */
   static Verdict of(View view, Map<NodeId, ChangeRequest> changeRequests, Set<NodeId> restarted) {
+    boolean hasMachines = view.up.stream().map(Member::machine).distinct().count() >= MACHINES_MIN;
+    Function<NodeId, String> machineOf =
+        node ->
+            view.member(node).map(hasMachines ? Member::machine : Member::address).orElseThrow();
     List<Charge> charges = new ArrayList<>();
     changeRequests.forEach((by, changeRequest) -> {
       for (ChangeRequest.Complaint complaint : changeRequest.complaints()) {
         if (view.isUp(complaint.about()) && !restarted.contains(complaint.about())) {
-          charges.add(new Charge(by, complaint.about(), complaint.trouble()));
+          charges.add(
+              new Charge(
+                  by,
+                  machineOf.apply(by),
+                  complaint.about(),
+                  machineOf.apply(complaint.about()),
+                  complaint.trouble()));
         }
       }
     });
@@ -53,25 +79,48 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
   }
 
   private static Optional<NodeId> mostAccused(List<Charge> charges) {
-    Map<NodeId, Integer> accusers = new TreeMap<>();
+    Map<NodeId, Set<String>> machines = new TreeMap<>();
     for (Charge charge : charges) {
       if (charge.trouble() != ChangeRequest.Trouble.LATE) {
-        accusers.merge(charge.about(), 1, Integer::sum);
+        machines.computeIfAbsent(charge.about(), _ -> new TreeSet<>()).add(charge.byMachine());
       }
     }
+    Map<NodeId, Integer> accusers = new TreeMap<>();
+    machines.forEach((node, accusing) -> accusers.put(node, accusing.size()));
     return highest(accusers).filter(node -> accusers.getOrDefault(node, 0) >= ACCUSERS_MIN);
   }
 
-  /** An end that has not been heard from, or else the one with most lasting broken links. */
+  /**
+   * Of the links that stay broken, an end that has not been heard from, or else the one with most
+   * such links. But the end whose machine has trouble with fewer others is never at fault.
+   */
   private static Optional<NodeId> worstEnd(List<Charge> charges, Set<NodeId> heard) {
+    Map<String, Set<String>> troubles = new TreeMap<>();
+    for (Charge charge : charges) {
+      if (charge.trouble() != ChangeRequest.Trouble.LATE) {
+        troubles
+            .computeIfAbsent(charge.byMachine(), _ -> new TreeSet<>())
+            .add(charge.aboutMachine());
+        troubles
+            .computeIfAbsent(charge.aboutMachine(), _ -> new TreeSet<>())
+            .add(charge.byMachine());
+      }
+    }
+
     Map<NodeId, Integer> blame = new TreeMap<>();
     for (Charge charge : charges) {
       if (charge.trouble() == ChangeRequest.Trouble.LASTING) {
-        if (!heard.contains(charge.about())) {
+        int ofAccuser = requireNonNull(troubles.get(charge.byMachine())).size();
+        int ofAccused = requireNonNull(troubles.get(charge.aboutMachine())).size();
+        if (ofAccused >= ofAccuser && !heard.contains(charge.about())) {
           return Optional.of(charge.about());
         }
-        blame.merge(charge.by(), 1, Integer::sum);
-        blame.merge(charge.about(), 1, Integer::sum);
+        if (ofAccuser >= ofAccused) {
+          blame.merge(charge.by(), 1, Integer::sum);
+        }
+        if (ofAccused >= ofAccuser) {
+          blame.merge(charge.about(), 1, Integer::sum);
+        }
       }
     }
     return highest(blame);

@@ -59,6 +59,38 @@ class DetectionTest {
   }
 
   @Test
+  void aMachineThatCannotReachSeveralOthersLosesOnlyItsOwnNodes() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      World world = World.running(seed, 48, 4);
+      long whole = world.newest().number();
+      List<Host> starved = world.hosts.subList(4 * seed, 4 * seed + 4);
+      List<Host> others = world.hosts.stream().filter(host -> !starved.contains(host)).toList();
+      for (Host far : others.subList(12, 32)) {
+        for (Host near : starved) {
+          world.cut(near, far);
+          world.cut(far, near);
+        }
+      }
+
+      world.run(15_000);
+
+      assertThat(world.rosters.tailMap(whole).values())
+          .flatMap(Roster::members)
+          .filteredOn(member -> !member.isUp())
+          .map(Member::machine)
+          .containsOnly("m" + seed);
+    }
+  }
+
+  @Test
+  void theNodesOfAMachineThatStandsStillAreOutInOneChange() {
+    World world = World.running(1, 48, 8);
+    List<Host> frozen = world.hosts.subList(16, 24);
+    frozen.forEach(host -> host.pause(5_000));
+    assertOutInOneChange(world, frozen, 1_900);
+  }
+
+  @Test
   void everyLogSaysWhyANodeWasVotedOut() {
     inWorlds(
         5,

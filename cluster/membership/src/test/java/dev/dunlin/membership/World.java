@@ -67,11 +67,15 @@ final class World {
   private long order;
 
   World(long seed, int founderCount) {
+    this(seed, founderCount, 1);
+  }
+
+  private World(long seed, int founderCount, int nodesOnMachine) {
     this.seed = seed;
     random = new Random(Hashing.combine(0, seed));
     List<Member> members =
         IntStream.range(0, founderCount)
-            .mapToObj(i -> new Member(new NodeId(i), "n:" + i, "m" + i, ""))
+            .mapToObj(i -> new Member(new NodeId(i), "n:" + i, "m" + i / nodesOnMachine, ""))
             .toList();
     Optional<Roster> founding = Optional.of(Founding.roster(members, 2, 4, false));
     members.forEach(
@@ -80,7 +84,11 @@ final class World {
 
   /** A cluster that is up, at some point between two heartbeats. */
   static World running(long seed, int count) {
-    World world = new World(seed, count);
+    return running(seed, count, 1);
+  }
+
+  static World running(long seed, int count, int nodesOnMachine) {
+    World world = new World(seed, count, nodesOnMachine);
     world.hosts.forEach(host -> world.after(world.random.nextInt(250), host::start));
     world.run(2_000 + world.random.nextInt(1_000));
     assertThat(world.isWhole()).as(world.toString()).isTrue();
