@@ -16,7 +16,9 @@ Only the first way of each was built.
 - **A copy follows silence, and not a late answer.** On 800 nodes an answer takes 200 ms or more with no fault, so a copy after 60 ms would double every write. A node that is quiet for 40 ms is pinged instead, and has stalled if that takes 20 ms more.
 - **The wait grows with the usual ping.** In an overload all nodes are slow, and copies would keep the overload going. A ping that takes longer counts only as the present wait, or one pause would hide the next.
 - **The connection stays open.** Closing it would end its subscriptions, and the node usually answers again within a second. Both copies have one idempotency key, so the late one changes nothing.
-- **A subscriber can follow on two nodes, but only if asked.** Moving it on a stall would take a ping every 40 ms on each idle connection, and there may be 60,000. Two streams cost twice as much, but only for those who want them.
+- **A subscriber follows on two nodes, if the cluster has spares.** Moving it on a stall would take a ping every 40 ms on each idle connection, and its new node would fetch the missed versions from every shard, the stalled ones too.
+  At first it did so only if asked. But one starved machine in 100 has 1% of the subscribers, which is the whole p99: on 120 nodes a freeze of 3 s left its subscribers 5 s late. Without spares every result waits for every node, so a second stream would gain nothing.
+  The second node is on another machine, if the client knows one.
   A node may sum several versions into one. So a stream's version is taken only if that stream has also brought the last rows that were given.
 
 ## What it costs

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
  * @param stallMax how long a node may say nothing, even to a ping, before its unanswered writes go
  *     to a second node too. It grows by itself where pings are slow
  * @param followsOnTwo whether a subscriber takes each version from the quicker of two nodes, so
- *     that the pause of one delays nothing. It is off because it doubles the cluster's work for the
- *     subscription. Turn it on for the few whose lateness matters most. See journal/second-node.md
+ *     that the pause of one delays nothing. It does so only in a cluster with spares, since
+ *     elsewhere every result waits for every node
  */
 public record ClientOptions(
     Duration deadline,
@@ -42,7 +42,7 @@ public record ClientOptions(
           false,
           Optional.empty(),
           Duration.ofMillis(60),
-          false);
+          true);
 
   public ClientOptions {
     if (!deadline.isPositive()

@@ -97,6 +97,10 @@ final class Connection {
     return connection;
   }
 
+  String host() {
+    return address.getHostString();
+  }
+
   boolean isBroken() {
     return failure != null;
   }
@@ -260,7 +264,7 @@ final class Connection {
       wasConnected = connected;
       givenUp = true;
     }
-    String node = address.getHostString() + ":" + address.getPort();
+    String node = host() + ":" + address.getPort();
     fail(
         wasConnected
             ? new SqlException(

@@ -41,7 +41,9 @@ final class Nodes implements Connection.Watcher {
   private long version;
   private long membersKnownAt;
   private boolean membersAreSure;
+  private boolean wantsMembers;
   private boolean isAskingMembers;
+  private boolean hasSpares;
   private boolean closed;
 
   Nodes(List<String> addresses, ClientOptions options) {
@@ -49,6 +51,7 @@ final class Nodes implements Connection.Watcher {
       throw new IllegalArgumentException("a client needs the address of at least one node");
     }
     this.options = options;
+    wantsMembers = options.learnsMembers();
     login = options.login().or(() -> Login.find(addresses));
     addresses.forEach(address -> places.add(new Place(address, true, login, options, this)));
     if (options.prefersFirst()) {
@@ -110,18 +113,34 @@ final class Nodes implements Connection.Watcher {
     return fittest.get(Math.floorMod(turn, fittest.size())).connect();
   }
 
-  /** The connection to a fit node that has answered, beside this one, if there is any. */
+  /**
+   * The connection to a fit node that has answered, beside this one, and on another machine if it
+   * can be. If there is none, one is called for the next time.
+   */
   synchronized Optional<Connection> pickBeside(Connection other, int turn) {
     List<Place> fit =
         places.stream()
-            .filter(place ->
-                place.fitness() == Place.Fitness.FIT
-                    && place.rosterNumber() > 0
-                    && !other.equals(place.connection()))
+            .filter(
+                place -> place.fitness() == Place.Fitness.FIT && !other.equals(place.connection()))
             .toList();
-    return closed || fit.isEmpty()
-        ? Optional.empty()
-        : Optional.of(fit.get(Math.floorMod(turn, fit.size())).connect());
+    List<Place> apart = fit.stream().filter(place -> !place.host().equals(other.host())).toList();
+    List<Place> wanted = apart.isEmpty() ? fit : apart;
+    if (closed || wanted.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Place> heard = wanted.stream().filter(place -> place.rosterNumber() > 0).toList();
+    List<Place> among = heard.isEmpty() ? wanted : heard;
+    return Optional.of(among.get(Math.floorMod(turn, among.size())).connect())
+        .filter(_ -> !heard.isEmpty());
+  }
+
+  /**
+   * Whether most members own no shard, so that results do not wait for one slow node. The first
+   * call may make the client find that out.
+   */
+  synchronized boolean hasSpares() {
+    wantsMembers = true;
+    return hasSpares;
   }
 
   /**
@@ -154,7 +173,7 @@ final class Nodes implements Connection.Watcher {
       }
       isLeftBehind &= places.stream().anyMatch(Place::hasLongBeenReady);
       asksMembers =
-          options.learnsMembers()
+          wantsMembers
               && !isAskingMembers
               && pong.rosterNumber() >= newest
               && (pong.rosterNumber() != membersKnownAt || (pong.ready() && !membersAreSure));
@@ -209,6 +228,11 @@ final class Nodes implements Connection.Watcher {
       membersKnownAt = info.rosterNumber();
       // A node that is starting has an old roster or none. It may add members, but never drop any.
       membersAreSure = info.ready();
+      long owners = info.roster().stream().filter(member -> member.owned() > 0).count();
+      hasSpares = owners > 0 && 2 * owners <= info.roster().stream().filter(MemberInfo::up).count();
+      if (!options.learnsMembers()) {
+        return;
+      }
       Set<String> members = new HashSet<>(info.members());
       gone =
           places.stream()

@@ -61,6 +61,10 @@ final class Place {
     isProven = isGiven;
   }
 
+  String host() {
+    return address.getHostString();
+  }
+
   Fitness fitness() {
     if (!isProven || (connection != null && connection.isBroken())) {
       return Fitness.UNPROVEN;

@@ -150,12 +150,14 @@ public final class Subscriber implements AutoCloseable {
   private void openSecondIfDue(Stream first) {
     if (followsOnTwo && second == null && System.nanoTime() - secondDueAtNanos >= 0) {
       secondDueAtNanos = System.nanoTime() + SECOND_PAUSE_NANOS;
-      nodes
-          .pickBeside(first.connection, nodes.anyTurn())
-          .ifPresent(connection -> {
-            second = new Stream(connection, resumePoint);
-            start(second);
-          });
+      Optional<Connection> beside =
+          nodes.hasSpares()
+              ? nodes.pickBeside(first.connection, nodes.anyTurn())
+              : Optional.empty();
+      beside.ifPresent(connection -> {
+        second = new Stream(connection, resumePoint);
+        start(second);
+      });
     }
   }
 

@@ -92,25 +92,47 @@ class ClientFaultsTest {
   }
 
   @Test
-  void aSubscriberOnTwoNodesTakesEachVersionOnceFromTheQuicker() throws Exception {
-    connectToBoth(PATIENT.withFollowsOnTwo(true));
+  void aSubscriberKeepsToOneNodeWhereEachOwnsShards() throws Exception {
+    nodes.forEach(node -> node.members = nodes);
+    connectToBoth(PATIENT);
     Subscriber subscriber = client.subscribe("t");
     Call one = calls.take();
-    one.answer(changes(4, true, 1));
-    Call other = calls.take();
-    assertThat(other.node()).isNotSameAs(one.node());
-    assertThat(subscriber.next().version()).isEqualTo(4);
+    for (int version = 4; version < 7; version++) {
+      one.answer(changes(version, true, 1));
+      assertThat(subscriber.next().version()).isEqualTo(version);
+      assertThat(calls.poll(600, TimeUnit.MILLISECONDS)).isNull();
+    }
+  }
 
-    one.answer(changes(5, false, 2));
-    other.answer(changes(5, true, 2, 3));
+  @Test
+  void aSubscriberOnTwoNodesTakesEachVersionOnceFromTheQuicker() throws Exception {
+    nodes.forEach(node -> node.members = nodes);
+    nodes.getLast().owned = 0;
+    nodes.forEach(node -> node.pong = READY);
+    connect(PATIENT.withSilenceMax(Duration.ofSeconds(6)).withLearnsMembers(false));
+    Subscriber subscriber = client.subscribe("t");
+    Call one = calls.take();
+    Call other = null;
+    long last = 3;
+    // It first has to learn of the spares, and to call the other node.
+    while (other == null) {
+      one.answer(changes(++last, true, 1));
+      assertThat(subscriber.next().version()).isEqualTo(last);
+      other = calls.poll(300, TimeUnit.MILLISECONDS);
+    }
+    assertThat(other.node()).isNotSameAs(one.node());
+    other.answer(changes(last, true, 1));
+
+    one.answer(changes(last + 1, false, 2));
+    other.answer(changes(last + 1, true, 2, 3));
     assertThat(subscriber.next().rows().size()).isEqualTo(2);
-    one.answer(changes(5, true, 3));
-    one.answer(changes(6, true, 4));
-    assertThat(subscriber.next().version()).isEqualTo(6);
-    // This is the sum of versions 6 and 7, of which the first has been given.
-    other.answer(changes(7, true, 4, 5));
+    one.answer(changes(last + 1, true, 3));
+    one.answer(changes(last + 2, true, 4));
+    assertThat(subscriber.next().version()).isEqualTo(last + 2);
+    // This is the sum of two versions, of which the first has been given.
+    other.answer(changes(last + 3, true, 4, 5));
     assertThat(subscriber.poll(Duration.ofMillis(200))).isEmpty();
-    one.answer(changes(7, true, 5));
+    one.answer(changes(last + 3, true, 5));
     assertThat(subscriber.next().rows().size()).isOne();
   }
 

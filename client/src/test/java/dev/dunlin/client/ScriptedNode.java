@@ -60,6 +60,7 @@ final class ScriptedNode implements AutoCloseable {
   volatile Response.@Nullable Pong pong;
 
   volatile List<ScriptedNode> members = List.of();
+  volatile int owned = 1;
 
   ScriptedNode(BlockingQueue<Call> calls) throws IOException {
     this.calls = calls;
@@ -87,7 +88,7 @@ final class ScriptedNode implements AutoCloseable {
     NodeId id = new NodeId(0);
     List<MemberInfo> roster =
         members.stream()
-            .map(member -> new MemberInfo(id, member.address(), true, false, 1, 3, 0))
+            .map(member -> new MemberInfo(id, member.address(), true, false, member.owned, 3, 0))
             .toList();
     return new Response.Status(
         new NodeInfo(id, own.ready(), 0, own.rosterNumber(), roster, 0, 1, 0, 0, 0));

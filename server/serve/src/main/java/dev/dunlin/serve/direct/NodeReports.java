@@ -61,13 +61,19 @@ final class NodeReports {
             runtime.maxMemory()));
   }
 
-  /** Only what any client needs in order to find the other nodes. */
+  /** Only what any client needs in order to choose among the nodes. */
   static Response members(NodeStatus status) {
     List<MemberInfo> members =
-        status.roster().members().stream()
+        describe(status.roster()).stream()
             .map(member ->
                 new MemberInfo(
-                    member.id(), member.address(), member.isUp(), member.draining(), 0, 0, 0))
+                    member.node(),
+                    member.address(),
+                    member.up(),
+                    member.draining(),
+                    member.owned(),
+                    0,
+                    0))
             .toList();
     return new Response.Status(
         new NodeInfo(
