@@ -11,6 +11,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.gateway.hosting.Host;
 import dev.dunlin.engine.gateway.hosting.StandInHost;
 import dev.dunlin.engine.machine.protocol.Message;
@@ -31,6 +32,7 @@ import dev.dunlin.engine.replica.shadow.ExchangeRules;
 import dev.dunlin.engine.replica.shadow.Lead;
 import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.replica.shadow.Spare;
+import dev.dunlin.engine.waits.LateLog;
 import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.engine.waits.WaitCollector;
 import dev.dunlin.overlay.Grid;
@@ -85,6 +87,7 @@ final class TermRuntime implements LocalShards.Listener {
   private final LocalShards localShards;
   private final WaitCollector waitCollector;
   private final StepTimer steps;
+  private final LateLog lateLog;
   private final Trees trees;
   private final Epochs epochs;
   private final List<ShardId> shards;
@@ -130,9 +133,10 @@ final class TermRuntime implements LocalShards.Listener {
             environment.calendar(),
             epoch -> numbering().versionOf(epoch),
             parts.waits());
+    lateLog = new LateLog(eventLoop::nowMillis, observer::log);
     steps =
         new StepTimer(
-            seat.self, eventLoop, parts.awakeMillis(), localShards, parts.log(), waitCollector);
+            seat.self, eventLoop, parts.awakeMillis(), localShards, parts.log(), this::timed);
     trees =
         new Trees(
             seat.self,
@@ -323,6 +327,16 @@ final class TermRuntime implements LocalShards.Listener {
     }
   }
 
+  private void timed(long epoch, long millis, VersionWaits.Wait longest) {
+    waitCollector.finished(epoch, millis, longest);
+    lateLog.finished(
+        epoch,
+        millis,
+        longest,
+        parts.replicas().spares().finished(shards.getFirst()),
+        localShards.catalogHistory().epochCatalog().building().size());
+  }
+
   private List<ShardId> runningShards() {
     return localShards.running().stream().map(LocalShard::id).toList();
   }
@@ -501,6 +515,9 @@ final class TermRuntime implements LocalShards.Listener {
 
     @Override
     public void cameLast(NodeId sender, int route, long epoch, long millis) {
+      if (owner != null && seat.roster.member(sender).isPresent()) {
+        lateLog.cameLast(seat.addressOf(sender), route, epoch, millis);
+      }
       // Nodes close an epoch each at its own time, and time that themselves.
       if (route != Routes.BARRIER && !Routes.isOfWrites(route)) {
         steps.cameLast(sender, route, epoch, millis);

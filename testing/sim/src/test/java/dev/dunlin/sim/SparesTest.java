@@ -256,6 +256,22 @@ class SparesTest {
   }
 
   @Test
+  void theLogsNameAShardWhoseRunnersAreAllLate() {
+    List.of(owner, standby, third).forEach(runner -> runner.stallWorkers(SECOND));
+    console.scheduler.runFor(2 * SECOND);
+
+    assertThat(owner.logLines())
+        .filteredOn(
+            line -> line.contains("in the step \"workers\" of node " + shard.owner().number()))
+        .hasSize(1);
+    assertThat(cluster.processes())
+        .flatMap(NodeProcess::logLines)
+        .filteredOn(line -> line.contains(" ms on the route "))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("for " + owner.machine().address() + ","));
+  }
+
+  @Test
   void aPlannedMoveGoesToARunningSpareAtOnce() {
     owner.handOver(() -> {});
     assertThat(console.scheduler.runUntil(() -> !standby.progress().isEmpty(), SECOND)).isTrue();
