@@ -55,7 +55,7 @@ Three nodes of one core had 20 million payments under 3,000 views, and 5.4 GB of
 | after another 2 million | 592 MB | 43 MB, 7% | 2.7 s |
 
 The second of those three met a merge. A merge of a shard's oldest segments would send all of that shard again, so 25% is usual and not a bound.
-After a prune, four nodes restored the last backup's tables in 56 s, with equal counts and sums. That the speed grows with the nodes was not measured, since all had one disk.
+After a prune, four nodes restored the last backup's tables in 56 s, with equal counts and sums.
 
 Under load, on the same cores: `bench/maintenance/backup.py --payments 10000000 --cards 200000 --rate 4000 --seconds 110 --quiet 7 --nodes 3 --cores-per-node 1 --heap-mb 2000 --seed 7207 --full`. That one run took seven full backups of about 240 MB by the nodes, in 4.2 to 6.6 s each.
 
@@ -66,3 +66,27 @@ Under load, on the same cores: `bench/maintenance/backup.py --payments 10000000 
 
 That is 21% more. But those spans include the command's start and its wait for a checkpoint, so a backup that sends for minutes may cost more. Jobs are not paced, beyond one at a time for each 8 cores of a node.
 The run's last comparison of sums timed out behind the restored views' backfill.
+
+### Incremental backups under load
+
+`bench/maintenance/backup.py --nodes 4 --cores-per-node 3 --heap-mb 9000 --payments 10000000 --cards 500000 --rate 40000 --seconds 170 --quiet 22 --views-seconds 1 --seed 8317` is one run with 3,000 views, on 13 cores. The machine's other cores ran a rolling upgrade, on the same disk.
+The first backup sent 281 MB. Each of the next five came after 7 to 9% more bytes, and sent 10 to 12% of its size. The restored payments were equal.
+
+| writes that were due | p50 | p99 |
+|---|---|---|
+| between backups | 48 ms | 212 ms |
+| during a backup, or in the second after it | 52 ms | 132 ms |
+
+A backup makes nothing faster, so the noise of that run is larger than its cost.
+
+### By the number of nodes
+
+`bench/maintenance/backup_scaling.py --payments 40000000 --cards 1000000 --seed 8329` loads the same payments into each cluster, on one quiet machine of 32 cores. The place is a folder in memory, so that it is no limit. Each cell has four full backups in a row, and the first is slow while the JVMs compile.
+
+| nodes | MB/s by the nodes | MB/s by the command |
+|---|---|---|
+| 3 | 350, 469, 545, 550 | 336, 348, 437, 445 |
+| 6 | 541, 860, 1,260, 1,163 | 610, 684, 730, 792 |
+| 12 | 652, 1,765, 1,568, 1,523 | the run's time was up |
+
+Four times the nodes give about three times the speed. A backup by twelve takes under a second, so its fixed steps weigh more there. The command does well over loopback, and has one machine's network in real use. No run had S3, or more than one machine.

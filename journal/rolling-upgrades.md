@@ -61,5 +61,20 @@ The nodes and the generator shared four cores, on a machine whose load average w
 | all steps, 274 s | 165 ms | 957 ms |
 
 The answers were right, and no subscriber needed a snapshot. Seven of 33,000 writes got one `57P03`, and the client saved each within 170 ms. For that, the benchmark calls the run not sustained.
-Each was due within 90 ms after a stopping node was voted out, so they seem to be that node's last answers. The trace does not name the node.
-No run had spare replicas or a wide log, or more than one machine.
+Each was due within 90 ms after a stopping node was voted out. A later run of eleven plain restarts logged where each such error was made: all six came from the stopping node, just after that vote. No member refused a write.
+
+### With spares and witnesses
+
+`bench/maintenance/upgrade.py --nodes 9 --nodes-per-shard 3 --cores-per-node 2 --heap-mb 5000 --payments 1000000 --cards 200000 --rate 10000 --seconds 250 --quiet 3 --warm-up 15 --seed 8311` is one run, with 3,000 views and 400 subscribers.
+The nodes and the generator had 19 cores of a machine whose other 13 ran a test of backups, on the same disk. Before and after, six nodes ran a spare, and all three shards had witnesses.
+
+| step | p50 | p99 |
+|---|---|---|
+| before, for only 3 s | 94 ms | 162 ms |
+| sixteen restarts by `SIGTERM`, four of them back to the old release | 39 to 110 ms | 181 to 918 ms |
+| a kill, and a start with the new release | 68 ms | 714 ms |
+| `raise-level` | 42 ms | 510 ms |
+| all steps, 207 s | 56 ms | 658 ms |
+
+The answers were right in 850,570 rows. Three writes of about 30,000 got one `57P03` and were then saved, so the benchmark again calls the run not sustained. None of its views was one that the second build changes.
+No run had more than one machine.
