@@ -19,6 +19,7 @@ import dev.dunlin.engine.replica.epoch.Straggling;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
+import dev.dunlin.engine.replica.shadow.Lead;
 import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.replica.shadow.ShardReplicas;
 import dev.dunlin.engine.replica.shadow.Spare;
@@ -529,7 +530,7 @@ public final class Engine {
       if (localShards.owned().isEmpty() || now.roster.requests() == now.roster.routing()) {
         run = new TermRuntime(now, parts, new FromRun());
       } else {
-        askForNewRouting("it has had no spare that could go on as an owner");
+        inheritWithNoCopy(now);
       }
     }
     if (run != null) {
@@ -542,6 +543,19 @@ public final class Engine {
     reviewRunner(requireNonNull(seat), Optional.empty());
     // A runner that has ended may have left records for its next turn to sync.
     environment.eventLoop().execute(log::flush);
+  }
+
+  private void inheritWithNoCopy(Seat now) {
+    Optional<Lead> lead = shardReplicas.leadOf(localShards.owned().getFirst().id());
+    // Only the handshake says which versions are in doubt.
+    if (lead.isEmpty()
+        || Renumbering.isDue(
+            now.roster, localShards.catalogHistory().epochCatalog().catalog().numbering())) {
+      askForNewRouting("it has become an owner, and has not heard how the routing term began");
+      return;
+    }
+    run = new TermRuntime(now, parts, new FromRun());
+    run.inherit(lead.get());
   }
 
   private void askForNewRouting(String why) {

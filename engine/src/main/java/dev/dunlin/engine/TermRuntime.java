@@ -35,6 +35,7 @@ import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.waits.LateLog;
 import dev.dunlin.engine.waits.StepTimer;
 import dev.dunlin.engine.waits.WaitCollector;
+import dev.dunlin.log.LogTail;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -46,8 +47,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,6 +174,7 @@ final class TermRuntime implements LocalShards.Listener {
       owner = new OwnerRuntime(seat, parts, epochs, steps, this, out);
     } else {
       spare.sitAt(new FromSpare());
+      spare.rewoundTo().ifPresent(this::beginAfter);
       standIn =
           new StandInHost(
               seat.self,
@@ -225,22 +227,17 @@ final class TermRuntime implements LocalShards.Listener {
 
   private boolean promote(Seat next, Spare.Inheritance inheritance) {
     // Only the handshake says which versions are in doubt.
-    OptionalLong silentThrough =
+    Optional<IntToLongFunction> silentThrough =
         Renumbering.isDue(next.roster, numbering())
-            ? OptionalLong.empty()
+            ? Optional.empty()
             : epochs.promote(inheritance);
     if (silentThrough.isPresent()) {
       spare = null;
       standIn = null;
       deliveries.put(shards.getFirst(), inheritance.deliveries());
       long finished = localShards.finished();
-      // Its operators send all that they have yet to finish, however old.
-      trees.promoted(
-          finished,
-          route ->
-              Routes.isForShards(route) && route != Routes.WRITES
-                  ? finished
-                  : silentThrough.getAsLong());
+      trees.promoted(finished, silentThrough.get());
+
       observer.log(
           "it owns shard %d now, and goes on from its spare, with %d epochs unfinished"
               .formatted(
@@ -252,6 +249,25 @@ final class TermRuntime implements LocalShards.Listener {
               .formatted(localShards.finished(), localShards.catalogHistory().current() - 1));
     }
     return silentThrough.isPresent();
+  }
+
+  /** It has begun as an owner in the middle of the term. See {@link Epochs#inherit}. */
+  void inherit(Lead lead) {
+
+    epochs.inherit(lead, this::beginAfter);
+    observer.log(
+        "it owns shard %d now, and replays it from the last checkpoint"
+            .formatted(shards.getFirst().number()));
+  }
+
+  private void beginAfter(long cut) {
+    long lastClosed =
+        parts
+            .log()
+            .lookAheadIfCommitted(shards.getFirst(), Long.MAX_VALUE)
+            .map(LogTail::after)
+            .orElse(cut);
+    trees.beginAfter(cut, lastClosed);
   }
 
   /** A message to or from this node may be lost. */
@@ -346,12 +362,10 @@ final class TermRuntime implements LocalShards.Listener {
   }
 
   private void sendOnRoute(ShardId shard, int route, long epoch, List<Section> sections) {
-    // A spare that lags runs epochs that no owner sends again in this term. Their rounds would
-    // never end.
-    if (abandoned
-        || (spare != null && epoch < spare.lead().map(Lead::firstLive).orElse(Long.MAX_VALUE))) {
+    if (abandoned || (spare != null && !isSentByOwners(spare, route, epoch))) {
       return;
     }
+
     if (owner != null) {
       observer.stepped(epoch, route, Environment.RouteStep.SENT);
     }
@@ -373,6 +387,14 @@ final class TermRuntime implements LocalShards.Listener {
       held.sent(route, epoch);
       held.giveTo(localShards.localShard(shard));
     }
+  }
+
+  /** A spare that lags runs epochs that no owner sends again. Their rounds would never end. */
+  private static boolean isSentByOwners(Spare own, int route, long epoch) {
+    return own.lead()
+        .filter(lead ->
+            epoch >= lead.firstLive() || (Routes.isForShards(route) && epoch > lead.resentAfter()))
+        .isPresent();
   }
 
   private void deliverToShards(int route, long epoch, List<List<Section>> byShard) {
@@ -415,8 +437,9 @@ final class TermRuntime implements LocalShards.Listener {
     if (abandoned) {
       return;
     }
-    if (epochs.isStranded()) {
-      out.stranded("its log was trimmed before it could read it");
+    Optional<String> whyStranded = epochs.whyStranded();
+    if (whyStranded.isPresent()) {
+      out.stranded(whyStranded.get());
       return;
     }
     long due = epochs.advance();

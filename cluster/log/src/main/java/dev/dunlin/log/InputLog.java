@@ -407,13 +407,14 @@ public final class InputLog {
   }
 
   /**
-   * The same from after the last close that it knows to be committed, once it knows of a commit.
+   * The same from after the last close up to an epoch's that it has and knows to be committed, once
+   * it knows of a commit.
    */
-  public Optional<LogTail> lookAhead(ShardId shard) {
+  public Optional<LogTail> lookAheadIfCommitted(ShardId shard, long afterEpochMax) {
     Role role = roles.get(shard.number());
     return role == null || role.committed() == 0
         ? Optional.empty()
-        : Optional.of(tailUpTo(shard, Long.MAX_VALUE));
+        : Optional.of(tailUpTo(shard, afterEpochMax));
   }
 
   private LogTail tailUpTo(ShardId shard, long afterEpochMax) {
@@ -430,12 +431,12 @@ public final class InputLog {
   }
 
   /**
-   * The cursor of a shard that this node runs as a {@linkplain Runners spare}, from after the last
-   * close that it knows to be committed. Empty until it has been told of a commit. It ends any
-   * earlier cursor of the shard.
+   * The same as the cursor of a shard that this node runs as a {@linkplain Runners spare}. It ends
+   * any earlier cursor of the shard.
    */
-  public Optional<LogTail> tail(ShardId shard) {
-    Optional<LogTail> tail = lookAhead(shard);
+  public Optional<LogTail> tail(ShardId shard, long afterEpochMax) {
+    Optional<LogTail> tail = lookAheadIfCommitted(shard, afterEpochMax);
+
     tail.map(cursor -> cursors.put(shard.number(), cursor)).ifPresent(LogTail::close);
     return tail;
   }

@@ -17,7 +17,7 @@ class LogTailTest {
     scene.move(List.of(0, 1, 2), List.of());
     scene.saveEpoch("early");
     scene.save("first");
-    tail = scene.node(2).log.tail(OneShard.ID).orElseThrow();
+    tail = scene.node(2).log.tail(OneShard.ID, Long.MAX_VALUE).orElseThrow();
   }
 
   @Test
@@ -60,7 +60,7 @@ class LogTailTest {
   void aFollowerThatIsNoSpareHearsOfNoCommit() {
     OneShard small = new OneShard(Limits.DEFAULT);
     small.saveEpoch("first");
-    assertThat(small.node(2).log.tail(OneShard.ID)).isEmpty();
+    assertThat(small.node(2).log.tail(OneShard.ID, Long.MAX_VALUE)).isEmpty();
   }
 
   private List<String> drain() {

@@ -257,7 +257,7 @@ class WideLogTest {
   void aRunnersTailGoesOnThroughTakeoversByItselfAndByOthers() {
     group.hasSpares = true;
     beginTerm(0, ALL);
-    LogTail tail = node(1).log.tail(ID).orElseThrow();
+    LogTail tail = node(1).log.tail(ID, Long.MAX_VALUE).orElseThrow();
     for (int leader : List.of(1, 2, 0)) {
       takeOver(leader);
       save("by " + leader);

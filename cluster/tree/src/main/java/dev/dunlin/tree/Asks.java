@@ -17,9 +17,10 @@ import java.util.function.IntToLongFunction;
  * Mends the trees where shards have spares, so that neither a lost message nor a runner that stops
  * halfway through its sends needs a new routing term.
  *
- * <p>A runner keeps what it has for each hop, for a few seconds after the round has ended here. One
- * that has long lacked a part asks every runner of its source, and asks again ever less often. An
- * ask that comes too early is passed on: a spare may lack a part that only its owner had got.
+ * <p>A runner keeps what it has for each hop, until a completed checkpoint has passed the round, or
+ * memory is short. One that has long lacked a part asks every runner of its source, and asks again
+ * ever less often. An ask that comes too early is passed on: a spare may lack a part that only its
+ * owner had got.
  *
  * <p>Only owners are sure to have every part in the end, so only they can say that one is
  * <em>gone</em>. The asker then gives the round up. If it is an owner that needs the round, it
@@ -45,9 +46,6 @@ final class Asks {
   static final int ASK = -1;
 
   static final int GONE = -2;
-
-  /** Well past the time in which a stalled owner is replaced. */
-  private static final long KEPT_MILLIS = 8_000;
 
   private static final long PAUSE_MILLIS_MAX = 750;
 
@@ -75,6 +73,10 @@ final class Asks {
   private IntToLongFunction silentThrough = _ -> Long.MIN_VALUE;
 
   private long dropAtMillis = Long.MIN_VALUE;
+
+  /** The rounds of which it is about to ask for every part. */
+  private final List<Round> missed = new ArrayList<>();
+
   private boolean isTimerSet;
 
   Asks(Station station, Rounds rounds, Crew crew, Trees.Outbox out, Consumer<Outgoing> release) {
@@ -113,6 +115,23 @@ final class Asks {
       round.asks.dueAtMillis = Long.MIN_VALUE;
     }
     askIfDue(Integer.MAX_VALUE);
+  }
+
+  /** Nothing of this round is on its way, so it asks the owners for the parts of all hops. */
+  void askAtOnce(Round round) {
+    if (missed.isEmpty()) {
+      out.schedule(0, this::askForMissed);
+    }
+    missed.add(round);
+  }
+
+  private void askForMissed() {
+    Map<NodeId, List<ExchangeMessageName>> byRunner = new TreeMap<>();
+    List<Round> due = missed.stream().filter(pending::contains).filter(rounds::isOpen).toList();
+    missed.clear();
+    due.forEach(round -> collect(round, true, byRunner));
+    byRunner.keySet().removeIf(runner -> !crew.isOwner(runner));
+    byRunner.forEach((runner, names) -> send(runner, ASK, names));
   }
 
   /** Another runner lacks these messages. */
@@ -218,17 +237,18 @@ final class Asks {
       } else if (nowMillis >= round.asks.dueAtMillis && roundsLeft-- > 0) {
         round.asks.pauseMillis = Math.min(PAUSE_MILLIS_MAX, 2 * round.asks.pauseMillis);
         round.asks.dueAtMillis = nowMillis + round.asks.pauseMillis;
-        collect(round, byRunner);
+        collect(round, false, byRunner);
       }
     }
     byRunner.forEach((runner, names) -> send(runner, ASK, names));
   }
 
   /** Names what the first hop lacks that lacks anything of use. Later ones may only be waiting. */
-  private void collect(Round round, Map<NodeId, List<ExchangeMessageName>> byRunner) {
+  private void collect(
+      Round round, boolean ofAllHops, Map<NodeId, List<ExchangeMessageName>> byRunner) {
     int lackingHop = station.hops;
     for (Station.Stop stop : station.stops) {
-      if (stop.hop() > lackingHop || !isOfUse(round, stop)) {
+      if ((stop.hop() > lackingHop && !ofAllHops) || !isOfUse(round, stop)) {
         continue;
       }
       int[] digits = station.sourceDigits(stop);
@@ -284,10 +304,9 @@ final class Asks {
     }
     dropAtMillis = out.nowMillis() + DROP_PAUSE_MILLIS;
     long bytes = kept.stream().mapToLong(Round::keptBytes).sum();
-    long oldestMillis = out.nowMillis() - KEPT_MILLIS;
+
     while (!kept.isEmpty()
-        && (bytes > crew.racing.keptBytesMax()
-            || kept.getFirst().deliveredAtMillis.orElseThrow() < oldestMillis)) {
+        && (bytes > crew.racing.keptBytesMax() || rounds.isForgotten(kept.getFirst().epoch()))) {
       Round round = kept.removeFirst();
       bytes -= round.keptBytes();
       rounds.finish(round);

@@ -144,6 +144,7 @@ public final class Trees {
   private final @Nullable Asks asks;
 
   private final Folder folder = new Folder();
+  private long missedThrough;
 
   /** {@code self} is an owner, or a spare. A spare's deliveries are for all its owner's shards. */
   public Trees(NodeId self, Ring ring, Grid grid, Racing racing, Offload offload, Outbox out) {
@@ -179,6 +180,15 @@ public final class Trees {
     hedges.releaseAll();
   }
 
+  /**
+   * This runner begins at a checkpoint in the middle of the routing term. The others have long
+   * ended the rounds from there to {@code missedThrough}, and send it nothing of those unasked.
+   */
+  public void beginAfter(long cut, long missedThrough) {
+    rounds.forgetBefore(cut + 1);
+    this.missedThrough = missedThrough;
+  }
+
   /** Asks for all that its rounds lack, since an owner has gone or has lost messages. */
   public void askNow() {
     if (asks != null) {
@@ -196,6 +206,9 @@ public final class Trees {
     if (round == null) {
       check(mayRepeat || rounds.isForgotten(epoch), "a shard sent in a finished epoch");
       return;
+    }
+    if (epoch <= missedThrough) {
+      requireNonNull(asks).askAtOnce(round);
     }
     Cover leaf = round.leaf(owned.size());
     boolean first = leaf.add(requireNonNull(owned.get(source)), Part.ofSections(sections));

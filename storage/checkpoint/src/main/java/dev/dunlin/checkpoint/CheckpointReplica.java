@@ -33,8 +33,8 @@ final class CheckpointReplica {
   private static final long SUCCESSOR_FIRST_MILLIS = 30_000;
 
   /**
-   * A node that has failed often returns within this time, with nearly all the files. Its stand-in
-   * copies no history until then, if the log is wide and two replicas are complete.
+   * A node that has failed often returns within this time, with nearly all the files. Its
+   * substitute copies no history until then, if the log is wide and two replicas are complete.
    */
   private static final long RETURN_WAIT_MILLIS = 45_000;
 

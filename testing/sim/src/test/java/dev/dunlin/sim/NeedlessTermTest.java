@@ -6,6 +6,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
 import java.util.List;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.Test;
 /** Four shards on one hop, so that a round which one spare opens is open at every other owner. */
 class NeedlessTermTest {
   private static final long SECOND = 1_000_000;
+
+  /** The first byte of what the runners of a shard tell each other. */
+  private static final byte COPIES_TAG = 7;
 
   private final Console console = Console.withSpares(12, 4, Settings.DEFAULT);
   private final Cluster cluster = console.cluster;
@@ -27,9 +31,12 @@ class NeedlessTermTest {
     bystander = new Bystander(console.scheduler, home.database());
     console.awaitUntil(
         () -> cluster.processes().stream().filter(this::isRunningSpare).count() == 8);
-    List<NodeProcess> resting = List.of(runner(3, 1), runner(3, 2));
-    resting.forEach(spare -> spare.machine().setLoad(0.99));
-    console.rest(resting);
+    for (Machine machine : List.of(runner(3, 1).machine(), runner(3, 2).machine())) {
+      cluster.stop(machine, Cluster.Ending.KILL);
+      cluster.start(machine);
+      machine.process().orElseThrow().ignore(message -> message[0] == COPIES_TAG);
+      console.awaitUntil(cluster::isHealthy);
+    }
   }
 
   @AfterEach
@@ -82,8 +89,10 @@ class NeedlessTermTest {
     console.scheduler.runFor(6 * SECOND);
     assertThat(runner(2, 0)).isEqualTo(slow);
     assertThat(roster().shards().get(2).successor()).isPresent();
+
     console.awaitUntil(() -> !runner(2, 0).equals(slow));
     console.scheduler.runFor(SECOND);
+
     assertThat(roster().routing()).isEqualTo(routing);
   }
 
@@ -92,7 +101,7 @@ class NeedlessTermTest {
     home.machine().checkpoints().gate().shut();
   }
 
-  /** Kills the owner whose spares rest. */
+  /** Kills the owner whose spares have never heard from it, and so do not run. */
   private long beginRoutingTerm() {
     long before = roster().routing();
     cluster.stop(runner(3, 0).machine(), Cluster.Ending.KILL);

@@ -85,7 +85,50 @@ class PromotionsTest {
   }
 
   @Test
-  void aStandInCopiesNoHistoryWhileTheNodeMayStillReturn() {
+  void anHeirThatRunsNoCopyReplaysFromTheLastCheckpoint() {
+    console.scheduler.runFor(3 * SECOND);
+    console.rest(List.of(standby, third));
+    long sinceMicros = console.scheduler.nowMicros();
+
+    kill(owner);
+    console.scheduler.runFor(2 * SECOND);
+
+    assertThat(standby.logLines())
+        .anyMatch(line -> line.contains("replays it from the last checkpoint"));
+    assertThat(longestWaitSince(sinceMicros)).isLessThan(600);
+  }
+
+  @Test
+  void aSpareThatReturnsRacesAnOwnerWhoseReplayIsStuck() {
+    console.scheduler.runFor(3 * SECOND);
+    console.rest(List.of(standby, third));
+    standby.stallWorkers(20 * SECOND);
+    kill(owner, third);
+    console.scheduler.runFor(SECOND);
+    long version = home.database().status().version();
+
+    cluster.start(third.machine());
+
+    assertThat(
+            console.scheduler.poll(
+                () -> home.database().status().version() > version + 20, 10 * SECOND))
+        .isTrue();
+    assertThat(standby.progress().get(shard().id())).isLessThan(version);
+  }
+
+  @Test
+  void aSpareThatIsFarBehindOrFillsItsHeapLetsGoOfAll() {
+    List.of(standby, third).forEach(spare -> spare.stallWorkers(20 * SECOND));
+    third.machine().setHeapNearlyFull(true);
+
+    assertThat(console.scheduler.poll(() -> !runsAShard(third), 2 * SECOND)).isTrue();
+    third.machine().setHeapNearlyFull(false);
+    assertThat(runsAShard(standby)).isTrue();
+    assertThat(console.scheduler.poll(() -> !runsAShard(standby), 15 * SECOND)).isTrue();
+  }
+
+  @Test
+  void aSubstituteCopiesNoHistoryWhileTheNodeMayStillReturn() {
     console.scheduler.runFor(3 * SECOND);
     kill(third);
     console.scheduler.runFor(10 * SECOND);
@@ -102,6 +145,12 @@ class PromotionsTest {
     console.awaitUntil(() -> shard().complete().size() == 1);
 
     assertThat(console.scheduler.poll(() -> shard().complete().size() > 1, 10 * SECOND)).isTrue();
+  }
+
+  private long longestWaitSince(long micros) {
+    bystander.stopWriting();
+    console.awaitUntil(bystander::hasAllResults);
+    return bystander.waitsSince(micros).longestMillis();
   }
 
   private void kill(NodeProcess... victims) {

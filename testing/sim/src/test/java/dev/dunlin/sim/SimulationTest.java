@@ -144,6 +144,21 @@ class SimulationTest {
     assertThat(seeds.tallies()).containsKey("runs with takeovers");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"STREAMING", "BANKING"})
+  void heirsThatLagOrRestKeepThePromises(Workload.Mix mix) {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.of(List.of(Fault.LOSE_RUNNERS)),
+            Optional.empty(),
+            Optional.of(mix),
+            /* hasGuests= */ true);
+    Seeds seeds = Seeds.run(Fault.FIRST_SEED_OF_ALL_KINDS, SEEDS_MAX / 40, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsKey("faults of kind LOSE_RUNNERS");
+  }
+
   @Test
   void viewsThatReadTheTimeKeepThePromises() {
     Simulation.Options options =

@@ -143,7 +143,7 @@ class SparesTest {
   }
 
   @Test
-  void aSpareWhoseLogIsBehindItsCheckpointAsksForANewRoutingTerm() {
+  void aSpareWhoseLogIsBehindItsCheckpointGoesOnOnceItHasThat() {
     console.rest(List.of(standby, third));
     console.awaitUntil(() -> standby.logLines().contains("it runs its shard as a spare again"));
     console.scheduler.runFor(SECOND / 10);
@@ -152,17 +152,13 @@ class SparesTest {
 
     long routing = roster().routing();
     cluster.stop(owner.machine(), Cluster.Ending.KILL);
-    assertThat(console.scheduler.poll(() -> roster().routing() > routing, 2 * SECOND)).isTrue();
+    console.awaitUntil(() -> !standby.progress().isEmpty());
+    console.scheduler.runFor(SECOND);
     standby.hold(_ -> false);
-  }
+    console.scheduler.runFor(2 * SECOND);
 
-  @Test
-  void aNewOwnerWhoseSpareWasRestingAsksForANewRoutingTerm() {
-    long routing = roster().routing();
-    console.rest(List.of(standby, third));
-
-    cluster.stop(owner.machine(), Cluster.Ending.KILL);
-    assertThat(console.scheduler.poll(() -> roster().routing() > routing, 2 * SECOND)).isTrue();
+    assertThat(standby.logLines()).anyMatch(line -> line.contains("cannot go on as the owner"));
+    assertThat(roster().routing()).isEqualTo(routing);
   }
 
   @Test

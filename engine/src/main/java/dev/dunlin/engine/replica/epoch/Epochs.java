@@ -33,9 +33,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +61,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A spare has no part in the handshake, and resumes once its owner has told it how that ended.
  * It sends the same parts from its log and takes the same barriers, but a {@link Spare} feeds its
  * shard. If a roster makes it the owner, it is {@linkplain #promote promoted} and stops for
- * nothing.
+ * nothing. An heir that runs no copy {@linkplain #inherit replays} from the last checkpoint, also
+ * with no handshake.
  */
 public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
@@ -101,7 +105,21 @@ public final class Epochs {
   /** A spare has sent no part from its log, and no answer, for some epochs up to this one. */
   private long silentThrough;
 
+  /** Whether it has become the owner within the routing term. */
   private boolean isPromoted;
+
+  /** How the term began for the shard that it is to replay within it, until it has begun to. */
+  private @Nullable Lead inherited;
+
+  private LongConsumer beginsAfter = _ -> {};
+  private boolean lacksOldRounds;
+
+  /** The last epoch that an owner had finished, when this node took up its shards. */
+  private long finishedBefore;
+
+  /** The rounds of the write route that have ended before that. */
+  private final Map<Long, List<List<Section>>> earlyWrites = new TreeMap<>();
+
   private long lastBarrier;
   private long standInCount;
   private Set<NodeId> leadingSpares = Set.of();
@@ -166,10 +184,11 @@ public final class Epochs {
   }
 
   /**
-   * Goes on as the owner of the shard that it has run as a spare. Returns the last epoch in which
-   * it may have left a part unsent, or nothing if the copy lacks what nobody keeps any more.
+   * Goes on as the owner of the shard that it has run as a spare. Returns for each route the last
+   * epoch in which it may leave a part unsent, or nothing if the copy cannot go on from the log.
    */
-  public OptionalLong promote(Spare.Inheritance inheritance) {
+  public Optional<IntToLongFunction> promote(Spare.Inheritance inheritance) {
+
     LocalShard copy = localShards.owned().getFirst();
     long keptAfter =
         Math.max(
@@ -179,13 +198,61 @@ public final class Epochs {
     if (start == null
         || copy.closed() < keptAfter
         || copy.closed() > log.committedEpoch(copy.id())) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     spare = null;
     isPromoted = true;
     timeline = timeline.restart(rosterNumber);
     Lead lead = inheritance.lead();
     spares.resumed(copy, lead.resentAfter(), lead.firstLive());
+    // Until the term's first checkpoint some shard may be replaying, and lack the last owner's
+    // rows.
+    long cut = Math.max(keptAfter, copy.loadTarget());
+    boolean resends = cut < Math.min(copy.finished(), lead.firstLive() - 1);
+    long sentThrough = resends ? cut : copy.finished();
+    ResumePoint point =
+        ResumePoint.withinTerm(shardCount(), safeCut, sentThrough, catalogHistory.current());
+    replay =
+        new LogApplier(ring, localShards, log, resourcePressure, pace, _ -> firstOwnEpoch, point);
+    replay.inherit(copy, inheritance.forwarded(), exchangeSender);
+    if (resends) {
+      forwarding =
+          new Forwarding(
+              ring, List.of(ring.shard(copy.id())), log, exchangeSender, point, lastEpoch());
+    }
+    writeRoute.forgetThrough(copy.finished());
+    long lastSilent = Math.max(silentThrough, copy.finished());
+    // Its operators send all that they have yet to finish, however old.
+    return Optional.of(route ->
+        Routes.isForShards(route) && (resends || route != Routes.WRITES)
+            ? sentThrough
+            : lastSilent);
+  }
+
+  /**
+   * Goes on as the owner of a shard of which it runs no copy. It replays from the last checkpoint,
+   * and its trees ask for the rounds since then, which the other runners still keep.
+   *
+   * @param beginsAfter hears that checkpoint's epoch, before anything is sent
+   */
+  public void inherit(Lead lead, LongConsumer beginsAfter) {
+    inherited = lead;
+    this.beginsAfter = beginsAfter;
+    isPromoted = true;
+    firstOwnEpoch = Long.MAX_VALUE;
+  }
+
+  private void replayWithinTerm(Lead lead) {
+    LocalShard own = localShards.owned().getFirst();
+    long cut = Math.max(handshake.safeCutOf(own), catalogHistory.skippedThrough());
+    inherited = null;
+    lacksOldRounds = !lead.hasAllRoundsAfter(cut, catalogHistory.current());
+    if (lacksOldRounds) {
+      return;
+    }
+    beginsAfter.accept(cut);
+    finishedBefore = Math.max(cut, lead.finished());
+    spares.resumed(own, lead.resentAfter(), lead.firstLive());
     replay =
         new LogApplier(
             ring,
@@ -194,11 +261,12 @@ public final class Epochs {
             resourcePressure,
             pace,
             _ -> firstOwnEpoch,
-            ResumePoint.withinTerm(
-                shardCount(), safeCut, copy.finished(), catalogHistory.current()));
-    replay.inherit(copy, inheritance.forwarded(), exchangeSender);
-    writeRoute.forgetThrough(copy.finished());
-    return OptionalLong.of(Math.max(silentThrough, copy.finished()));
+            ResumePoint.withinTerm(shardCount(), cut, cut, log.openEpoch(own.id())));
+    begin(ResumePoint.withinTerm(shardCount(), cut, cut, lead.firstLive()));
+    // What a shard has declined is in its log, and must be known before its rows come.
+    readLogs();
+    earlyWrites.forEach(this::writesArrived);
+    earlyWrites.clear();
   }
 
   /** Whether an owner cannot go on without a round. Subscribers can fetch what a feed has lost. */
@@ -212,9 +280,14 @@ public final class Epochs {
     };
   }
 
-  /** Whether another replica has trimmed a log past this node's place in it. */
-  public boolean isStranded() {
-    return tails.stream().anyMatch(LogTail::isLost) || (replay != null && replay.isStranded());
+  /** Why it can get no further in this routing term, if it cannot. */
+  public Optional<String> whyStranded() {
+    if (lacksOldRounds) {
+      return Optional.of("its checkpoint is from before the routing term");
+    }
+    return Optional.of("its log was trimmed before it could read it")
+        .filter(_ ->
+            tails.stream().anyMatch(LogTail::isLost) || (replay != null && replay.isStranded()));
   }
 
   /** Whether this is a spare that could send all its shard's parts, if the owner did not. */
@@ -318,7 +391,7 @@ public final class Epochs {
       long ownersFinished = spare.lead().map(Lead::finished).orElse(0L);
       return Math.max(ownersFinished, localShards.running().getFirst().finished());
     }
-    return Math.max(localShards.finished(), start == null ? 0 : start.newestFinished());
+    return Math.max(localShards.finished(), finishedBefore);
   }
 
   /** Whether a shard has state to answer questions from. */
@@ -427,7 +500,10 @@ public final class Epochs {
 
   /** Takes the writes that all logs have forwarded in an epoch, for each of this node's shards. */
   public void writesArrived(long epoch, List<List<Section>> byShard) {
-    if (start == null) {
+    if (start == null && isPromoted) {
+      earlyWrites.put(epoch, byShard);
+      return;
+    } else if (start == null) {
       silentThrough = Math.max(silentThrough, epoch);
     }
     for (int index = 0; index < byShard.size(); index++) {
@@ -446,7 +522,7 @@ public final class Epochs {
 
   private long advanceAsSpare(Spare own) {
     if (start == null && isActive) {
-      own.lead().ifPresent(this::resumeAsSpare);
+      own.lead().ifPresent(lead -> resumeAsSpare(lead, own.rewoundTo().orElse(Long.MAX_VALUE)));
     }
     if (start == null) {
       earlyBarriers.headMap(catalogHistory.current()).clear();
@@ -475,6 +551,8 @@ public final class Epochs {
   private long advanceAsOwner() {
     if (!isPromoted) {
       handshake.advance();
+    } else if (inherited != null && handshake.isReady()) {
+      replayWithinTerm(inherited);
     }
     noteProgress();
     if (replay == null || forwarding == null) {
@@ -535,6 +613,7 @@ public final class Epochs {
   }
 
   private void resumeAt(ResumePoint found) {
+    finishedBefore = found.newestFinished();
     replay =
         new LogApplier(ring, localShards, log, resourcePressure, pace, handshake::openEpoch, found);
     for (LocalShard localShard : localShards.owned()) {
@@ -548,8 +627,8 @@ public final class Epochs {
     }
   }
 
-  private void resumeAsSpare(Lead lead) {
-    log.lookAhead(lead.shard())
+  private void resumeAsSpare(Lead lead, long afterEpochMax) {
+    log.lookAheadIfCommitted(lead.shard(), afterEpochMax)
         .ifPresent(tail -> {
           silentThrough = Math.max(silentThrough, Math.max(tail.after(), lead.firstLive() - 1));
           begin(ResumePoint.withinTerm(shardCount(), 0, tail.after(), lead.firstLive()));

@@ -55,21 +55,30 @@ final class Handshake {
     return requireNonNull(openEpochs.get(shard));
   }
 
+  /** Whether its logs are open, and the holders have said which checkpoints they have. */
+  boolean isReady() {
+    return log.isOpen()
+        && (!ring.roster().isActive() || surveyedCuts.size() >= localShards.owned().size());
+  }
+
+  /** The highest cut that this node has evidence was safe. Call once it {@link #isReady}. */
+  long safeCutOf(LocalShard localShard) {
+    ShardId id = localShard.id();
+    return Math.max(
+        Math.max(localShards.catalogHistory().safeCut(), localShard.loadTarget()),
+        Math.max(surveyedCuts.getOrDefault(id, 0L), log.trimmedThrough(id)));
+  }
+
   /** Reports, unless it has, or some shard is not ready to. */
   void advance() {
-    if (!openEpochs.isEmpty()
-        || !log.isOpen()
-        || (ring.roster().isActive() && surveyedCuts.size() < localShards.owned().size())) {
+    if (!openEpochs.isEmpty() || !isReady()) {
       return;
     }
     CatalogHistory catalogHistory = localShards.catalogHistory();
     for (LocalShard localShard : localShards.owned()) {
       ShardId id = localShard.id();
       openEpochs.put(id, log.openEpoch(id));
-      long safeCut =
-          Math.max(
-              Math.max(catalogHistory.safeCut(), localShard.loadTarget()),
-              Math.max(surveyedCuts.getOrDefault(id, 0L), log.trimmedThrough(id)));
+
       // A delta of epochs that some log has yet to close is from before a restore, and would take
       // the place of new inputs. A new history drops it.
       long lastCut = ring.roster().histories().isPending() ? 0 : lastCuts.getOrDefault(id, 0L);
@@ -79,7 +88,7 @@ final class Handshake {
           EPOCH,
           ResumePoint.report(
               ring.indexOf(ring.shard(id).first()),
-              safeCut,
+              safeCutOf(localShard),
               localShard.finished(),
               catalogHistory.current(),
               openEpoch(id),

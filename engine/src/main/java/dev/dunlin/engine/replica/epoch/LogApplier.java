@@ -108,7 +108,7 @@ final class LogApplier {
     for (LocalShard localShard : localShards.owned()) {
       if (localShards.isRestored(localShard, start.safeCut()) && connected.add(localShard.id())) {
         repeatedEpochs = Math.max(repeatedEpochs, start.firstLive() - 2 - localShard.closed());
-        connect(localShard, exchangeSender, start.firstFed());
+        connect(localShard, exchangeSender);
       }
     }
   }
@@ -118,15 +118,19 @@ final class LogApplier {
       LocalShard copy, Map<Long, Forwarded> rows, ShardWorker.ExchangeSender exchangeSender) {
     connected.add(copy.id());
     rows.forEach(this::arrived);
-    connect(copy, exchangeSender, copy.finished() + 1);
+    connect(copy, exchangeSender);
   }
 
-  private void connect(
-      LocalShard localShard, ShardWorker.ExchangeSender exchangeSender, long firstFed) {
+  private void connect(LocalShard localShard, ShardWorker.ExchangeSender exchangeSender) {
     log.seek(localShard.id(), localShard.closed(), localShard.inputsTaken());
     localShard
         .worker()
-        .connect(exchangeSender, ring, start.neededAfter().values(), start.firstLive(), firstFed);
+        .connect(
+            exchangeSender,
+            ring,
+            start.neededAfter().values(),
+            start.firstLive(),
+            start.firstFed());
   }
 
   /** Whether the last owner has trimmed records that a shard has yet to take. */

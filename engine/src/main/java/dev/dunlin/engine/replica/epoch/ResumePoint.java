@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
  * @param newestFinished the last epoch that any shard has finished
  * @param barriersAfter the last epoch whose barrier no node needs
  * @param firstLive the first epoch that no shard had closed
+ * @param firstFed the first epoch whose changes go to subscribers' nodes in this term. Those that
+ *     were on their way are sent again, since fetching them for each subscriber takes far longer
  * @param lastClosed the last epoch that every shard is known to have closed
  * @param commonEpoch the last epoch that every shard's log, as it is now, has closed
  * @param lastInputEpoch the last epoch in which any log has an input
@@ -37,6 +39,7 @@ record ResumePoint(
     long newestFinished,
     long barriersAfter,
     long firstLive,
+    long firstFed,
     long lastClosed,
     long commonEpoch,
     long lastInputEpoch,
@@ -47,21 +50,14 @@ record ResumePoint(
   /** A node may still lack the feeds of so many epochs that every running shard has finished. */
   private static final long FEED_LAG_EPOCHS = 2;
 
-  /**
-   * The first epoch whose changes go to subscribers' nodes in this term. Those that were on their
-   * way are sent again, since fetching them for each subscriber takes far longer.
-   */
-  long firstFed() {
+  private static long firstFed(long[] neededAfter, long safeCut, long firstLive) {
     long finished =
-        Arrays.stream(neededAfter.values())
-            .filter(epoch -> epoch > safeCut)
-            .min()
-            .orElse(firstLive);
+        Arrays.stream(neededAfter).filter(epoch -> epoch > safeCut).min().orElse(firstLive);
     return Math.max(safeCut, finished - FEED_LAG_EPOCHS) + 1;
   }
 
   /**
-   * That of a runner which sends nothing again: a spare, or one that has just become the owner.
+   * That of a runner which begins within the term: a spare, or a new owner.
    *
    * @param sentThrough it sends nothing of the epochs up to this one
    */
@@ -74,6 +70,7 @@ record ResumePoint(
         0,
         sentThrough,
         firstLive,
+        sentThrough + 1,
         0,
         0,
         0,
@@ -154,6 +151,7 @@ record ResumePoint(
         Arrays.stream(finished).max().orElseThrow(),
         barriersAfter,
         firstLive,
+        firstFed(neededAfter, safeCut, firstLive),
         lastClosed,
         commonEpoch,
         Arrays.stream(longs(rows, 6)).max().orElseThrow(),

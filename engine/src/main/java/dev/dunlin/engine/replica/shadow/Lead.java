@@ -21,4 +21,14 @@ public record Lead(
     long diskBytesMax,
     long storedCut,
     long shortages)
-    implements ReplicaMessage {}
+    implements ReplicaMessage {
+  /**
+   * Whether this term has had every round that a copy of the shard needs, to go on from a
+   * checkpoint.
+   *
+   * @param current the first epoch whose barrier the copy's node lacks
+   */
+  public boolean hasAllRoundsAfter(long cut, long current) {
+    return cut >= Math.max(1, resentAfter) && Math.max(cut + 1, current) >= firstLive;
+  }
+}

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class OwnSteps implements StepSource, Spare {
   private final List<Step.Delivery> unjudged = new ArrayList<>();
 
   private @Nullable Reading reading;
+  private OptionalLong rewoundTo = OptionalLong.empty();
   private ReplicaMessage.@Nullable Need toldNeed;
   private long toldAtMillis;
 
@@ -77,9 +79,13 @@ final class OwnSteps implements StepSource, Spare {
     boolean hasSkippedBarriers;
     long heardThrough;
 
-    Reading(LogTail tail) {
+    Reading(LogTail tail, OptionalLong cut) {
       this.tail = tail;
-      backlog = new Backlog(tail.after() + EPOCHS_UNDER_WAY);
+      backlog =
+          new Backlog(
+              cut.isPresent()
+                  ? Math.max(cut.getAsLong(), tail.after())
+                  : tail.after() + EPOCHS_UNDER_WAY);
     }
   }
 
@@ -115,7 +121,19 @@ final class OwnSteps implements StepSource, Spare {
       place = null;
       lead = null;
       unjudged.clear();
+      rewoundTo = OptionalLong.empty();
     }
+  }
+
+  /** Call before it has gathered anything, and then give it new trees. */
+  void rewindTo(long cut, Lead word) {
+    rewoundTo = OptionalLong.of(cut);
+    receive(word);
+  }
+
+  @Override
+  public OptionalLong rewoundTo() {
+    return rewoundTo;
   }
 
   @Override
@@ -156,7 +174,10 @@ final class OwnSteps implements StepSource, Spare {
   @Override
   public @Nullable Backlog gather() {
     if (reading == null) {
-      reading = log.tail(shard.id()).map(Reading::new).orElse(null);
+      reading =
+          log.tail(shard.id(), rewoundTo.orElse(Long.MAX_VALUE))
+              .map(tail -> new Reading(tail, rewoundTo))
+              .orElse(null);
     }
     Reading present = reading;
     if (present == null) {
@@ -183,7 +204,7 @@ final class OwnSteps implements StepSource, Spare {
         into.backlog.add(step, nowMillis());
       }
       case Entry.Close _ -> {
-        into.hasSkippedBarriers |= catalogHistory.barrierOf(epoch - 1).isEmpty();
+        into.hasSkippedBarriers |= catalogHistory.barrierOf(epoch).isEmpty();
         Forwarded rows = into.forwarded.get(epoch);
         Optional<Step.Close> close =
             rows == null || into.hasSkippedBarriers || epoch > catalogHistory.current()
@@ -300,6 +321,7 @@ final class OwnSteps implements StepSource, Spare {
       reading.tail.close();
     }
     reading = null;
+    rewoundTo = OptionalLong.empty();
   }
 
   private long nowMillis() {

@@ -25,8 +25,8 @@ final class Readiness {
   /** Recent changes grow until each checkpoint, so they must have fitted for longer than that. */
   private static final long ROOMY_MILLIS = 3_000;
 
-  /** A replay may be stuck on the very owner that is to hand over. */
-  private static final long REPLAY_MILLIS_MAX = 120_000;
+  /** A spare may be stuck on the very owner that is to hand over. */
+  private static final long UNFIT_MILLIS_MAX = 120_000;
 
   private OptionalLong askedAtMillis = OptionalLong.empty();
   private long behindAtMillis;
@@ -88,9 +88,9 @@ final class Readiness {
         || waitedMillis(nowMillis) >= urgency.patienceMillis;
   }
 
-  /** Whether a move has waited as long as it may for the replay of some shard. */
-  boolean hasOutwaitedReplay(long nowMillis) {
-    return waitedMillis(nowMillis) >= REPLAY_MILLIS_MAX;
+  /** Whether a move has waited as long as it may for a spare to run. */
+  boolean hasOutwaitedAll(long nowMillis) {
+    return waitedMillis(nowMillis) >= UNFIT_MILLIS_MAX;
   }
 
   private long waitedMillis(long nowMillis) {

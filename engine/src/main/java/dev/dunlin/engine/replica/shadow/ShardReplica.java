@@ -73,18 +73,26 @@ final class ShardReplica {
   }
 
   /**
-   * Whether some shard may still replay the epochs before a routing term's first live one. Only the
-   * owners that began the term can send those again, so a change of owner would begin it all anew.
+   * Whether a planned move is to wait for this spare. One that is not running would have to replay,
+   * and one may have no answers for the first writes of a routing term.
    */
-  boolean awaitsReplay(Optional<Lead> lead) {
-    long finished = isConnected ? localShard.finished() : 0;
-    return lead.filter(word -> Math.max(finished, word.finished()) >= word.firstLive()).isEmpty()
-        && !readiness.hasOutwaitedReplay(nowMillis());
+  boolean isUnfit(Optional<Lead> lead) {
+    boolean isFit =
+        isRunning()
+            && lead.filter(
+                    word -> Math.max(localShard.finished(), word.finished()) >= word.firstLive())
+                .isPresent();
+    return !isFit && !readiness.hasOutwaitedAll(nowMillis());
   }
 
   /** Whether the owner is late too, as every shard is while any replays. */
   boolean isOwnerLate() {
     return backlog != null && backlog.ownerLagMillis(nowMillis()) > OWNER_LAG_MILLIS_MAX;
+  }
+
+  /** Whether it needs a later checkpoint than it has, while its owner is late in making one. */
+  boolean awaitsLateCheckpoint() {
+    return !isOpened && isOwnerLate() && localShard.loadTarget() < requireNonNull(backlog).after;
   }
 
   /** Whether anybody could notice its takeover. */

@@ -1,5 +1,7 @@
 package dev.dunlin.engine.replica.shadow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
@@ -41,6 +43,12 @@ public final class ShardReplicas {
   /** A catch-up takes a whole worker, and a new process needs cores for its compiler too. */
   private static final int WORKERS_FOR_EACH_CATCH_UP = 8;
 
+  /** A spare that is further behind does better to start again from a checkpoint. */
+  private static final long LAG_MILLIS_MAX = 15_000;
+
+  /** The same while it holds twice the recent changes that an owner may, or the heap is full. */
+  private static final long LAG_MILLIS_OF_LARGE_MAX = 1_000;
+
   private static final long REPEAT_REST_MILLIS = 3_000;
 
   /** A spare that is further ahead of the standby should inherit the shard in its place. */
@@ -69,8 +77,12 @@ public final class ShardReplicas {
   /** The source of the replica that is a spare, if one is running. */
   private @Nullable OwnSteps ownSteps;
 
+  /** The owner's last word to this node, which it also gets while its spare rests. */
+  private @Nullable Lead lastLead;
+
   private volatile @Nullable Placed placed;
   private volatile OptionalLong spareLagMillis = OptionalLong.empty();
+  private long lastRewoundTo;
   private boolean advanceQueued;
   private boolean hasRoomToOpen = true;
 
@@ -115,6 +127,13 @@ public final class ShardReplicas {
   /** The shard that it runs as a spare, unless that rests. */
   public Optional<Spare> spare() {
     return Optional.ofNullable(ownSteps);
+  }
+
+  /** How the present routing term began for a shard, if this node has been one of its spares. */
+  public Optional<Lead> leadOf(ShardId shard) {
+    long routing = requireNonNull(placed).ring().roster().routing();
+    return Optional.ofNullable(lastLead)
+        .filter(lead -> lead.shard().equals(shard) && lead.routing() == routing);
   }
 
   /** Whether its spare has its state, and nothing keeps it from standing in for the owner. */
@@ -266,7 +285,7 @@ public final class ShardReplicas {
     return one != null
         && one.replica().isReady(one.urgency())
         && !givesWay(one)
-        && !awaitsReplay(one)
+        && !isUnfitSpare(one)
         && (one.urgency().isPressing() || !one.replica().hasWrites() || switchPace.isGapOver());
   }
 
@@ -275,10 +294,10 @@ public final class ShardReplicas {
     return spareLagMillis;
   }
 
-  private boolean awaitsReplay(Running one) {
+  private boolean isUnfitSpare(Running one) {
     return one.urgency() != Urgency.STOP
         && one.replica().source.equals(ownSteps)
-        && one.replica().awaitsReplay(spare().flatMap(Spare::lead));
+        && one.replica().isUnfit(spare().flatMap(Spare::lead));
   }
 
   private boolean givesWay(Running one) {
@@ -313,7 +332,7 @@ public final class ShardReplicas {
     advance();
     for (Running one : running.values()) {
       one.replica().tick(!awaitedCopies(one.whole(), now.self()).isEmpty());
-      if (one.replica().backlogBytes() > environment.memory().recentBytesMax() / running.size()) {
+      if (isTooFarBehind(one.replica())) {
         one.replica().startOver("it is too far behind");
         if (one.replica().source.equals(ownSteps)) {
           rests.begin("it cannot keep up", environment.eventLoop().nowMillis());
@@ -325,6 +344,53 @@ public final class ShardReplicas {
       out.spareChanged();
     }
     now.spare().ifPresent(this::announceRest);
+    now.spare().ifPresent(shard -> rewindIfStuck(shard.id(), now));
+  }
+
+  /**
+   * No checkpoint completes while some shard replays, so a new spare could not race an owner that
+   * does. It goes back to the last one instead, once, and asks for the rounds since then.
+   */
+  private void rewindIfStuck(ShardId shard, Placed now) {
+    Running one = running.get(shard);
+
+    if (ownSteps == null || one == null || !one.replica().awaitsLateCheckpoint()) {
+      return;
+    }
+    long cut = one.replica().localShard().loadTarget();
+    long current = localShards.catalogHistory().current();
+    Lead lead = leadOf(shard).orElse(null);
+    if (cut > lastRewoundTo
+        && current > cut
+        && lead != null
+        && lead.hasAllRoundsAfter(cut, current)) {
+      lastRewoundTo = cut;
+      environment
+          .observer()
+          .log(
+              "its copy of shard %d goes back to the last checkpoint, since its owner is late"
+                  .formatted(shard.number()));
+      running.remove(shard);
+      arrange(now);
+      requireNonNull(ownSteps).rewindTo(cut, lead);
+      advance();
+      out.spareChanged();
+    }
+  }
+
+  /**
+   * No write waits for a spare, so nothing but this bounds what it holds: its backlog, the changes
+   * of its unfinished epochs, and what nobody counts, such as the plans of those epochs.
+   */
+  private boolean isTooFarBehind(ShardReplica replica) {
+    long bytesMax = environment.memory().recentBytesMax();
+    long lagMillis = replica.source.equals(ownSteps) ? replica.lagMillis().orElse(0) : 0;
+    long recentBytes = replica.localShard().worker().footprint().recentBytes();
+    return replica.backlogBytes() > bytesMax / running.size()
+        || lagMillis > LAG_MILLIS_MAX
+        || (lagMillis > LAG_MILLIS_OF_LARGE_MAX
+            && (replica.backlogBytes() + recentBytes > 2 * bytesMax
+                || environment.memory().isNearlyFull().getAsBoolean()));
   }
 
   private Rests.Standing standingOf(Shard spare) {
@@ -373,6 +439,7 @@ public final class ShardReplicas {
       case ReplicaMessage.Need need -> spares.receive(from, need);
       case ReplicaMessage.Rest rest -> spares.receive(from, rest);
       case Lead lead -> {
+        lastLead = lead;
         if (source instanceof OwnSteps own) {
           boolean isFirst = own.lead().isEmpty();
           own.receive(lead);

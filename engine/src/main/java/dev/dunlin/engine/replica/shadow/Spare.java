@@ -8,6 +8,7 @@ import dev.dunlin.overlay.Shard;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** The shard that this node runs as a spare, as the node's part in a routing term sees it. */
 public interface Spare {
@@ -33,6 +34,12 @@ public interface Spare {
 
   /** The owner's latest word in this routing term. */
   Optional<Lead> lead();
+
+  /**
+   * The checkpoint from which it goes on, if it cannot wait for the next. It has missed those
+   * rounds.
+   */
+  OptionalLong rewoundTo();
 
   /** Its rows go there from now on. */
   void sitAt(Place place);

@@ -174,6 +174,11 @@ public final class Spares {
   void receive(NodeId from, ReplicaMessage.Need need) {
     if (sparesOf(need.shard()).contains(from)) {
       needs.put(new Copy(need.shard(), from), new Heard(need, clock.nowMillis()));
+      Lead lead = leads.get(need.shard());
+      if (lead != null && need.finished() == 0) {
+        // A new spare must hear how the term began, also from an owner that finishes nothing.
+        post.prepare(from, lead).run();
+      }
       if (sparesOf(need.shard()).contains(requireNonNull(placed).self())) {
         overOwn.firstFinished(need.finished(), clock.nowMillis());
       }

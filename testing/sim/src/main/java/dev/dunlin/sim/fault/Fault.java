@@ -77,7 +77,9 @@ public enum Fault {
    * Whoever leads some shards' logs is paused again and again, for about as long as a spare waits,
    * or goes on while its log's messages are held up.
    */
-  STALL_LEADERS;
+  STALL_LEADERS,
+  /** A shard's owner crashes, often with a spare, while the other spare lags or rests. */
+  LOSE_RUNNERS;
 
   /** One more kind changes every draw, and tests name seeds below this one for what they draw. */
   public static final long FIRST_SEED_OF_ALL_KINDS = 100_000_000;

@@ -130,6 +130,7 @@ public final class Faults {
             .limit(random.nextInt(1, 4))
             .forEach(shard -> stallLeader(shard.id(), random.nextInt(5, 30)));
       }
+      case LOSE_RUNNERS -> loseRunners();
       case SLOW_CPU -> last(LASTING, slowDown(one, Speed.USUAL.withCpuSlower(drawSlowdown())));
       case SLOW_LINK ->
           last(LASTING, slowDown(one, Speed.USUAL.withLinkSlower(8 * drawSlowdown())));
@@ -306,6 +307,27 @@ public final class Faults {
       case WRONG_CALENDARS -> !operator.isBusy() && !losses.isMajorityTight();
       default -> !losses.isMajorityTight();
     };
+  }
+
+  private void loseRunners() {
+    Roster roster = cluster.rosters().newest();
+    List<Machine> group =
+        roster.shards().get(random.nextInt(roster.shards().size())).group().stream()
+            .map(node -> cluster.machine(roster, node))
+            .toList();
+    Machine heir = group.getLast();
+    long micros = LASTING.draw(random);
+    heir.setLoad(1);
+    heir.process().ifPresent(process -> process.stallWorkers(micros));
+    List<Machine> victims = group.subList(0, random.nextInt(3) == 0 ? 1 : group.size() - 1);
+    lastFor(
+        micros + random.nextLong(-micros / 4, micros / 8 + 1),
+        () -> {
+          heir.setLoad(0);
+          if (isCovered(Fault.CRASH_SEVERAL)) {
+            victims.stream().filter(victim -> !victim.isRetired()).forEach(this::crash);
+          }
+        });
   }
 
   private void last(Delay time, Runnable undo) {

@@ -137,6 +137,9 @@ public final class NodeProcess {
   /** The first byte of the membership's messages. */
   private static final byte MEMBERSHIP_TAG = 1;
 
+  /** For so long after a routing term has begun, or a node has returned, spares may lack rounds. */
+  private static final long UNSETTLED_MICROS = 5_000_000;
+
   private final Machine machine;
   private final Room room;
   private final Cluster cluster;
@@ -441,7 +444,9 @@ public final class NodeProcess {
           () -> membershipThread.execute(() -> engine.receiveControl(from.address(), message)));
     } else if (isHeld.test(message)) {
       heldMail.add(() -> receive(from, message));
-    } else if (!ignored.test(message)) {
+    } else if (ignored.test(message)) {
+      noteLoss(from);
+    } else {
       eventLoop.execute(() -> {
         cpu.spend(message.length * machine.speed().receivedByteNanos());
         engine.receive(from.address(), message);
@@ -544,15 +549,27 @@ public final class NodeProcess {
     public void log(String line) {
       scheduler.note(() -> "  " + machine + ": " + line);
       logLines.add(line);
-      if (line.equals(Engine.DROPS_ITS_WORK)
-          || (line.startsWith(Engine.ASKS_FOR_ROUTING)
-              && !cluster.rosters().newest().routingTerms().formerOwners().isEmpty())) {
+      if (line.equals(Engine.DROPS_ITS_WORK)) {
+        noteLoss(machine);
+      } else if (line.startsWith(Engine.ASKS_FOR_ROUTING)) {
+        check(mayLackRounds(), "a needless routing term: %s".formatted(line));
         noteLoss(machine);
       } else if (line.startsWith("shard ")) {
         progress().keySet().stream()
             .filter(shard -> line.startsWith(Engine.reopens(shard)))
             .forEach(this::reopened);
       }
+    }
+
+    /** Deaths and hand-overs alone never call for a routing term. */
+    private boolean mayLackRounds() {
+      Rosters rosters = cluster.rosters();
+      return rosters.newest().routing() > roster().routing()
+          || scheduler.nowMicros() - rosters.unsettledAtMicros() < UNSETTLED_MICROS
+          || cluster.machines().stream()
+              .anyMatch(one ->
+                  cluster.machines().stream()
+                      .anyMatch(other -> one.lostUnder(other) >= roster().routing()));
     }
 
     private void reopened(ShardId shard) {

@@ -17,6 +17,7 @@ public final class Rosters {
   private final List<BiConsumer<Machine, Roster>> watchers = new ArrayList<>();
   private Roster newest;
   private long changedMicros;
+  private long unsettledAtMicros;
 
   Rosters(Scheduler scheduler, Roster founding) {
     this.scheduler = scheduler;
@@ -52,8 +53,23 @@ public final class Rosters {
                 && shard.witnesses().areSettled());
   }
 
+  /** When a routing term last began, or a node was taken in. */
+  long unsettledAtMicros() {
+    return unsettledAtMicros;
+  }
+
+  private boolean hasOnlyKnownProcesses(Roster next) {
+    return next.members().stream()
+        .filter(Member::isUp)
+        .allMatch(member ->
+            newest.member(member.id()).map(Member::process).equals(Optional.of(member.process())));
+  }
+
   void adopted(Machine machine, Roster roster) {
     if (roster.number() > newest.number()) {
+      if (roster.routing() > newest.routing() || !hasOnlyKnownProcesses(roster)) {
+        unsettledAtMicros = scheduler.nowMicros();
+      }
       newest = roster;
       changedMicros = scheduler.nowMicros();
       scheduler.note(() -> describe(roster));
