@@ -74,3 +74,33 @@ In `StallCasesTest`, a correction of 300,000 payments lasts 3.3 s, and a write o
 On real nodes we did not get a storm that long. `bench/neighbours/storm.py` changed a card with a million payments under nine views, on three nodes and four busy cores, at 15,000 payments a second. It took about 1.5 s, no write was refused, and the subscriber got both changes, with the rule and without.
 **A rule that does not read the join still had a p99 of 549 and 422 ms meanwhile, against 164.** Without the new rule it had 550 and 401, against 178. So the goal of 1.25 times is missed there, and not for want of admission.
 On a quiet machine, with three nodes of four cores at 100,000 payments a second, one such storm took 1.0 s and that p99 was 305 ms, against 59. No write was refused by then. Our time limit cut that run short before the next phase had ended.
+
+## Why the other views still waited
+
+We listed the rule's wait for each batch, and sampled the worker's stack in every turn that had lasted over 10 ms. There were three causes.
+
+**Epochs grew.** Past three unfinished, each was 1.5 times the usual length, and past 32 they came twice a second. The slow finishes were then learned, so epochs stayed long after the storm.
+
+| option | |
+|---|---|
+| Pace by the quickest stage | Only argued. The heavy stage of 3,000 views is just the one that needs longer epochs in an overload |
+| Let a stage that lags take many epochs as one | Only argued. Its stores and its subscribers' versions go by epoch |
+| **Excuse the epochs that closed behind one version** | Built, as `StormAllowance`. Only the longest single wait is excused, so an overload, in which every version is slow, soon counts again. The allowance also shrinks by a quarter of each finished version, so a backlog has to drain |
+
+Our first version excused them even when the tables lagged too. In `StallCasesTest`, whose workers take 10 ms for any task, the short epochs then filled the workers, and writes fell behind. The tables' lag now always counts.
+
+**Single turns took up to 130 ms.** A lane's rows were folded all at once, a root divided all its input in one call, and each operator cut its input into slices in one more. Those now go in steps: `HashedPiles`, `StagePass.intake` and `SlicedInput`.
+Folding on a helper thread was only argued: the weighing of a flood needs the folded rows at once. So was folding only the last rows, which would send several times as many.
+
+**That gained nothing by itself, since a turn could have 256 slices.** An operator's rows were counted when they came, and a slice that gave none cost 16. We had read the budget of 4,096 rows as a bound, and it was none for views that nobody follows. A slice now counts in full, and a turn ends after a millisecond of CPU.
+
+Each row is one run of `storm.py` at 10,000 payments a second, on three nodes that shared four cores of a busy machine. It gives the rule's p99 in the last two storms, when the code was compiled.
+
+| | in a storm, ms | just after it |
+|---|---|---|
+| before, at 20,000 a second | 721, 364 | 143, 159 |
+| with the allowance | 280, 184 | 35, 46 |
+| and folds and cuts in steps | 334, 462 | 221, 165 |
+| and turns that count all slices | 98, 108 | 44, 49 |
+
+Admission let in nine times its bound, whatever the storm's length. While one version stands still, it now goes only by memory.

@@ -38,7 +38,7 @@ final class DeferredInput {
   private static final int STRETCH_MEMTABLES_MAX = 4;
 
   /** An epoch with this many rows for a stage is a large batch by itself. */
-  private static final int EPOCH_ROWS_MAX = 1 << 16;
+  static final int EPOCH_ROWS_MAX = 1 << 16;
 
   /** A stretch that has waited for this many epochs is stored even if the shard is never idle. */
   private static final int PATIENCE_EPOCHS = 8;

@@ -141,6 +141,18 @@ final class Epoch {
     return outbox == null ? List.of() : outbox.sections();
   }
 
+  /** See {@link Outbox#foldNext}. It is for the outboxes that a stage's end would send. */
+  long foldNext(Stage stage) {
+    for (int next : stage.downstream()) {
+      Outbox outbox = outboxes[next];
+      long rowCount = outbox == null || upstreamLeft[next] > 1 ? 0 : outbox.foldNext();
+      if (rowCount > 0) {
+        return rowCount;
+      }
+    }
+    return 0;
+  }
+
   /** Ends a stage, and sends on each route that waited only for it. */
   void finish(Stage stage, ShardFlow.Shard shard) {
     stagesLeft--;

@@ -528,7 +528,7 @@ final class Flow implements ShardFlow {
     if (ticks) {
       operators.timed.values().stream()
           .filter(each -> each.node.operator().stage() == stage)
-          .forEach(pass::tick);
+          .forEach(each -> pass.afterIntake(() -> pass.tick(each)));
     }
     return pass;
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What one shard gathers for one stage in one epoch: a few sections for each lane. */
 final class Outbox {
@@ -23,6 +24,9 @@ final class Outbox {
 
   /** Batches of this many rows leave as they are, since the next hop joins them with no copy. */
   private static final int LARGE_BATCH_ROWS = 256;
+
+  /** A lane with more rows than this, once folded, goes on in {@link HashedPiles}. */
+  private static final int FOLDED_ROWS_MAX = 16_384;
 
   private final Map<Integer, Waiting> waiting = new LinkedHashMap<>();
   private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
@@ -64,16 +68,25 @@ final class Outbox {
         .forEach(section -> add(section.withRows(review.apply(section.lane(), section.rows()))));
   }
 
+  /**
+   * Does a slice of what {@link #sections} would have to do for very large lanes. Says how many rows
+   * that was, or 0 if nothing is left.
+   */
+  long foldNext() {
+    for (Lane lane : lanes.values()) {
+      long rowCount = lane.large == null ? 0 : lane.spill(lane.large).foldNext();
+      if (rowCount > 0) {
+        return rowCount;
+      }
+    }
+    return 0;
+  }
+
   List<Section> sections() {
     waiting.values().forEach(rows -> convert(rows.exchangeInput(), rows.pile()));
     List<Section> sections = new ArrayList<>(lanes.size());
     for (Lane lane : lanes.values()) {
-      if (lane.pile.rowCount == 0) {
-        continue;
-      }
-      lane.foldedRowCount = 0;
-      for (Batch rows : lane.needsFolding() ? List.of(lane.fold()) : lane.pile.takeLarge()) {
-        lane.foldedRowCount += rows.size();
+      for (Batch rows : lane.take()) {
         if (!rows.isEmpty()) {
           sections.add(lane.first.withRows(rows));
         }
@@ -134,6 +147,7 @@ final class Outbox {
     private long foldedRowCount;
     private boolean hasUnfolded;
     private int distinctCount;
+    private @Nullable HashedPiles large;
 
     Lane(Section first) {
       this.first = first;
@@ -145,11 +159,34 @@ final class Outbox {
     void add(Batch rows, boolean isFolded) {
       hasUnfolded |= !isFolded;
       pile.add(rows);
-      if (first.sumCount() != Section.NO_FOLD
+      if (large != null && pile.rowCount > FOLDED_ROWS_MAX) {
+        var _ = spill(large);
+      } else if (first.sumCount() != Section.NO_FOLD
           && pile.rowCount > 4 * (foldedRowCount + WAITING_ROWS_MAX)) {
         pile.add(fold());
         foldedRowCount = pile.rowCount;
+        large = foldedRowCount > FOLDED_ROWS_MAX ? new HashedPiles(first.sumCount()) : null;
       }
+    }
+
+    HashedPiles spill(HashedPiles piles) {
+      if (pile.rowCount > 0) {
+        piles.add(pile.take());
+      }
+      return piles;
+    }
+
+    List<Batch> take() {
+      if (large == null && pile.rowCount == 0) {
+        return List.of();
+      }
+      List<Batch> all =
+          large != null
+              ? spill(large).folded()
+              : needsFolding() ? List.of(fold()) : pile.takeLarge();
+      large = null;
+      foldedRowCount = all.stream().mapToLong(Batch::size).sum();
+      return all;
     }
 
     boolean needsFolding() {

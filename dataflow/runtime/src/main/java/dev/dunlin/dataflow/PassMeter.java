@@ -48,8 +48,8 @@ final class PassMeter extends Meter {
    */
   private static final long REVIEW_NANOS = 50_000_000;
 
-  /** A slice that takes this long ends the shard's turn, however few its rows. */
-  private static final long TURN_NANOS = 10_000_000;
+  /** Slices that take this long together end the shard's turn, however few their rows. */
+  private static final long TURN_NANOS = 1_000_000;
 
   /** An operator may also take this long for each row by which tables change. */
   private static final long EVENT_NANOS = 250_000;
@@ -140,7 +140,7 @@ final class PassMeter extends Meter {
   private @Nullable Object admitted;
   private long valueStartNanos = NO_LONG_VALUE;
 
-  private boolean isTurnOver;
+  private long turnNanos;
 
   private long chargedBytes;
   private long passNanos;
@@ -190,7 +190,7 @@ final class PassMeter extends Meter {
     host.running(-1);
     operator = null;
     running.cpuNanos += nanos;
-    isTurnOver |= nanos > TURN_NANOS;
+    turnNanos += nanos;
     ownNanos += nanos;
     passNanos += nanos;
     if (verdict == null && ownNanos > LONG_NANOS && !hasMore && fallsBehind(running)) {
@@ -203,11 +203,11 @@ final class PassMeter extends Meter {
     return verdict;
   }
 
-  /** Whether a slice has been long since the last call. */
+  /** Whether its slices have taken a whole turn since it last said so. */
   boolean takeTurnOver() {
-    boolean wasOver = isTurnOver;
-    isTurnOver = false;
-    return wasOver;
+    boolean isOver = turnNanos > TURN_NANOS;
+    turnNanos = isOver ? 0 : turnNanos;
+    return isOver;
   }
 
   void countInput(Running taker, Batch rows) {

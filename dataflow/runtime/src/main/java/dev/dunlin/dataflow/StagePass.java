@@ -35,6 +35,9 @@ final class StagePass {
 
   private static final int PREFETCHED_MAX = 32;
 
+  /** A storm's input is divided among its operators in slices of this many rows. */
+  private static final int SPLIT_ROWS = 16_384;
+
   /** A handout of whole partitions, which may take seconds, and so goes in steps. */
   private record PartitionRead(Steps steps, List<Edge> edges, Consumer<Batch> out) {}
 
@@ -49,6 +52,10 @@ final class StagePass {
   private final PassMeter meter;
   private final Stage stage;
   private final Deque<Running> queue = new ArrayDeque<>();
+
+  /** What is left of taking a very large input, in order. No operator runs until that is done. */
+  private final Deque<Runnable> intake = new ArrayDeque<>(0);
+
   private final Fanout.Sink<ExchangeInput> sink = new Sender();
 
   /** By operator. It takes its input only after these. */
@@ -68,6 +75,7 @@ final class StagePass {
 
   private long workRows;
   private int prefetchedCount;
+  private boolean isFinished;
 
   /** Whether the rows being sent are all of one aggregate's changes, with each group once. */
   private boolean isPassingGroups;
@@ -143,8 +151,29 @@ final class StagePass {
     sections.addAll(epoch.takeLocal(stage.number()));
     takeHalts(sections, operator -> !operator.isThreshold());
     accept(sections);
-    handOut(operator -> !operator.isThreshold());
-    expiring.forEachMoved(stage.number(), false, epoch.horizons, this::expire);
+    afterIntake(() -> {
+      handOut(operator -> !operator.isThreshold());
+      expiring.forEachMoved(stage.number(), false, epoch.horizons, this::expire);
+    });
+  }
+
+  /** Runs a task once the operators have the input that the stage has been given. */
+  void afterIntake(Runnable task) {
+    if (intake.isEmpty()) {
+      task.run();
+    } else {
+      intake.add(task);
+    }
+  }
+
+  private void splitInSlices(Section section, IntPredicate isWanted) {
+    Splitter splitter = Splitter.of(section, epoch.plan);
+    Batch rows = section.rows();
+    for (int from = 0; from < rows.size(); from += SPLIT_ROWS) {
+      int start = from;
+      int end = Math.min(rows.size(), from + SPLIT_ROWS);
+      intake.add(() -> splitter.split(rows.slice(start, end), isWanted, this::addAtOnce));
+    }
   }
 
   /** Follows the orders to halt, and passes on the halts of some operators. */
@@ -185,6 +214,8 @@ final class StagePass {
         if (!halts.has(side.join()) && !section.rows().isEmpty()) {
           inputs.add(new Input(side.join(), side.part(), section.rows()));
         }
+      } else if (section.lane() != Halts.LANE && rowCount >= DeferredInput.EPOCH_ROWS_MAX) {
+        splitInSlices(section, isUrgent);
       } else if (section.lane() != Halts.LANE) {
         Splitter splitter = Splitter.of(section, epoch.plan);
         splitter.split(
@@ -341,9 +372,20 @@ final class StagePass {
 
   /** Works on about this many rows at most, and says how many it did work on. */
   long advance(long budgetRows) {
+    if (!intake.isEmpty()) {
+      intake.removeFirst().run();
+      long taken = workRows + OPERATOR_COST_ROWS;
+      workRows = 0;
+      return taken;
+    }
     long done = meter.during(() -> advanceQueue(budgetRows));
     if (afterThresholds != null && queue.isEmpty()) {
       beginOthers(afterThresholds);
+    }
+    if (queue.isEmpty() && intake.isEmpty()) {
+      long folded = epoch.foldNext(stage);
+      isFinished = folded == 0;
+      done += folded;
     }
     return done;
   }
@@ -367,6 +409,9 @@ final class StagePass {
       }
       if (!more) {
         queue.removeFirst().queued = false;
+      } else if (operator.scanned) {
+        // It may give no rows, and those that it takes were counted when they came.
+        workRows += StatefulInstance.SLICE_ROWS;
       }
       workRows += meter.takeTurnOver() ? budgetRows : OPERATOR_COST_ROWS;
     }
@@ -392,7 +437,7 @@ final class StagePass {
   }
 
   boolean isFinished() {
-    return queue.isEmpty();
+    return isFinished;
   }
 
   /** Does a slice of an operator's work, unless it has halted, and says whether more is left. */

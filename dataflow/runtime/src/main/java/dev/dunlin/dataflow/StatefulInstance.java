@@ -18,6 +18,7 @@ import dev.dunlin.operators.state.InputPart;
 import dev.dunlin.operators.state.KeptRows;
 import dev.dunlin.operators.state.OperatorState;
 import dev.dunlin.operators.state.Steps;
+import dev.dunlin.operators.state.SlicedInput;
 import dev.dunlin.operators.state.Stores;
 import dev.dunlin.operators.state.Warmable;
 import dev.dunlin.plan.Rel;
@@ -29,9 +30,7 @@ import dev.dunlin.segment.RowSet;
 import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.StoreHorizon;
 import dev.dunlin.segment.TimeRange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -53,7 +52,7 @@ class StatefulInstance implements OperatorInstance {
   private final int keyCount;
   private final IntObjectHashMap<RowSet> stores = new IntObjectHashMap<>(2);
   private final IntFunction<RowSet> parts = this::store;
-  private final Deque<List<InputPart>> slices = new ArrayDeque<>(0);
+  private @Nullable SlicedInput slices;
   private List<InputPart> input = new ArrayList<>(0);
   private @Nullable Floors wanted;
   private int timeColumn;
@@ -143,7 +142,7 @@ class StatefulInstance implements OperatorInstance {
   /** As {@link #advance}, if nobody wants the changes. The input may be that of several epochs. */
   boolean absorb(long epoch) {
     if (input.size() > 1
-        && slices.isEmpty()
+        && slices == null
         && mayWriteBehind(operator)
         && input.stream().allMatch(part -> part.rows().size() <= 4 * SLICE_ROWS)) {
       // Sums are only appended, so they need not be joined, nor sliced by key.
@@ -157,7 +156,7 @@ class StatefulInstance implements OperatorInstance {
 
   @Override
   public long prefetch() {
-    return input.size() + slices.size() + state.prefetch();
+    return input.size() + state.prefetch();
   }
 
   @Override
@@ -343,17 +342,22 @@ class StatefulInstance implements OperatorInstance {
   }
 
   private boolean applySlice(long epoch, @Nullable Consumer<Batch> changes) {
-    List<InputPart> slice = slices.pollFirst();
-    if (slice == null) {
-      slice = takeInput(epoch);
-      int count = (int) Math.ceilDiv(InputPart.rowCount(slice), SLICE_ROWS);
-      if (count > 1) {
-        slices.addAll(InputPart.slice(slice, keyCount, count));
-        slice = slices.removeFirst();
+    if (slices == null) {
+      int count = (int) Math.ceilDiv(InputPart.rowCount(input), SLICE_ROWS);
+      if (count <= 1) {
+        state.apply(takeInput(epoch), live(epoch), changes);
+        return false;
       }
+      expireCache(epoch);
+      slices = new SlicedInput(input, keyCount, count);
+      input = new ArrayList<>(0);
     }
-    state.apply(slice, live(epoch), changes);
-    return !slices.isEmpty();
+    List<InputPart> slice = unexpired(slices.next(), epoch);
+    slices = slices.isEmpty() ? null : slices;
+    if (!slice.isEmpty() || slices == null) {
+      state.apply(slice, live(epoch), changes);
+    }
+    return slices != null;
   }
 
   private List<InputPart> takeInput(long epoch) {

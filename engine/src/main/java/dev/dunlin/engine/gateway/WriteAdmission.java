@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.Relation;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class WriteAdmission {
   private static final long WARY_STEP_DIVISOR = 4;
 
   /**
-   * While new owners catch up or a storm lasts, it lets in this many times the learned bound on top
+   * While new owners catch up, it lets in this many times the learned bound on top
    * of it.
    */
   private static final long BACKLOG_FACTOR = 8;
@@ -69,7 +70,6 @@ final class WriteAdmission {
   private long rowsMax = ROWS_AT_START;
   private long rows;
   private @Nullable Catalog catalog;
-  private long viewCount;
   private boolean hasSeenResults;
   private long backlogRowsMax;
   private long backlogEndsAtMillis;
@@ -114,6 +114,16 @@ final class WriteAdmission {
     }
     // A process that has seen no result yet does not know how much memory a row takes.
     backlogRowsMax = hasSeenResults ? BACKLOG_FACTOR * rowsMax : 0;
+  }
+
+  /**
+   * While one version stands still, the backlog says nothing of the load. So only memory bounds it,
+   * however long that lasts.
+   */
+  void allowStorm(long nowMillis) {
+    allowBacklog(nowMillis);
+    backlogRowsMax = hasSeenResults ? backlogRowsMax + rows : 0;
+    backlogEndsAtMillis = nowMillis + BACKLOG_MILLIS_MAX;
   }
 
   /**
@@ -166,13 +176,16 @@ final class WriteAdmission {
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   void noteViews(Catalog newest) {
     if (newest != catalog) {
-      catalog = newest;
-      long count = newest.relations().stream().filter(Relation.View.class::isInstance).count();
-      if (count > viewCount) {
+      if (catalog == null || hasMoreViews(newest.changeSince(catalog))) {
         rowsByTable.clear();
       }
-      viewCount = count;
+      catalog = newest;
     }
+  }
+
+  private static boolean hasMoreViews(CatalogChange change) {
+    return change.come().stream().filter(Relation.View.class::isInstance).count()
+        > change.gone().stream().filter(Relation.View.class::isInstance).count();
   }
 
   /**

@@ -262,7 +262,7 @@ final class Writes {
       awaitedCheckpointAtMillis = now;
     }
     if (cluster != null && isInStorm(cluster, now)) {
-      writeAdmission.allowBacklog(now);
+      writeAdmission.allowStorm(now);
       admit();
     }
     for (PendingWrite write : List.copyOf(pending)) {

@@ -85,6 +85,21 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void onlyMemoryBoundsTheBacklogOfAStorm() {
+    int usual = round(LATE_MILLIS, true);
+    for (int second = 0; second < 40; second++) {
+      writeAdmission.allowStorm(nowMillis + 1_000L * second);
+      for (int piece = 0; piece < usual; piece++) {
+        assertThat(writeAdmission.hasRoom(0)).isTrue();
+        writeAdmission.take(PIECE);
+      }
+    }
+    writeAdmission.reviewBacklog(nowMillis + 41_000);
+    assertThat(writeAdmission.hasRoom(0)).isTrue();
+    assertThat(writeAdmission.hasRoom(1_000)).isFalse();
+  }
+
+  @Test
   void aBacklogThatDoesNotDrainIsAnOverload() {
     int usual = round(LATE_MILLIS, true);
     writeAdmission.allowBacklog(nowMillis);

@@ -47,6 +47,9 @@ class StallCasesTest {
   /** More than a node lets overlap when all its routes keep up. */
   private static final int EPOCHS_AHEAD = 4;
 
+  /** With more unfinished than this, an overloaded node closes only two epochs a second. */
+  private static final int OVERLAPPING_EPOCHS = 32;
+
   /** As if the cards were too many to copy, so that all of a card's payments stay on one shard. */
   private static final BuildSettings NO_COPIES =
       new BuildSettings(
@@ -81,6 +84,44 @@ class StallCasesTest {
                 .mapToObj(row -> storm.ops().get(row) + " " + storm.rows().row(row)))
         .as("the whole storm in one version")
         .containsExactlyInAnyOrder("DELETE [10, 100000]", "INSERT [20, 100000]");
+  }
+
+  @Test
+  void otherViewsGetTheirVersionsAsOftenAsBeforeAllThroughALongCorrection() {
+    defineRulesOverOneCard();
+    fillPayments();
+    fillPayments();
+    // Only the storm is to keep the workers busy, and not the epochs themselves.
+    console.cluster.processes().forEach(process -> process.setWorkerLag(TURN_MICROS / 5));
+    List<Changes> other = follow("other");
+    List<Changes> touched = follow("rule0");
+    long usualMicros = longestGapMicros(other, () -> other.size() > 100);
+
+    startCorrection();
+    int versionsBefore = other.size();
+    long stormMicros = longestGapMicros(other, () -> !withRows(touched).isEmpty());
+
+    assertThat(other.size() - versionsBefore).as("versions").isGreaterThan(OVERLAPPING_EPOCHS);
+    assertThat(stormMicros).isLessThanOrEqualTo(2 * usualMicros);
+  }
+
+  /** So many groups are folded, divided and applied in slices. */
+  @Test
+  void aCorrectionOfAsManyGroupsAsPaymentsIsExact() {
+    String groups = "SELECT country, id / 2 AS pair, max(id) FROM payments JOIN cards USING (card) GROUP BY 1, 2";
+    console.define(database, VIEW + "pairs AS " + groups);
+    console.define(database, VIEW + "sums AS SELECT country, count(*), sum(max) FROM pairs GROUP BY 1");
+    write("INSERT INTO cards VALUES (1, 10)");
+    fillPayments();
+    List<Changes> sums = follow("sums");
+
+    startCorrection();
+    tickUntil(() -> !withRows(sums).isEmpty());
+    Changes storm = withRows(sums).getFirst();
+    assertThat(
+            IntStream.range(0, storm.rows().size())
+                .mapToObj(row -> storm.ops().get(row) + " " + storm.rows().row(row)))
+        .containsExactlyInAnyOrder("DELETE [10, 50000, 2500000000]", "INSERT [20, 50000, 2500000000]");
   }
 
   @Test
@@ -248,6 +289,23 @@ class StallCasesTest {
               database, ++sequence, "INSERT INTO ticks VALUES (%d, '')".formatted(sequence));
       console.scheduler.runUntil(condition, 5_000);
     }
+  }
+
+  /** The longest time between two of a subscriber's versions, under a stream of small writes. */
+  private long longestGapMicros(List<Changes> given, BooleanSupplier isOver) {
+    long longest = 0;
+    while (!isOver.getAsBoolean()) {
+      long start = console.scheduler.nowMicros();
+      int count = given.size();
+      while (given.size() == count) {
+        var _ =
+            console.startWrite(
+                database, ++sequence, "INSERT INTO ticks VALUES (%d, '')".formatted(sequence));
+        console.scheduler.runFor(TURN_MICROS);
+      }
+      longest = Math.max(longest, console.scheduler.nowMicros() - start);
+    }
+    return longest;
   }
 
   /** All that a new subscriber is given, once it has had its first version. */

@@ -1,12 +1,8 @@
 package dev.dunlin.operators.state;
 
-import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
-import dev.dunlin.core.Buckets;
 import dev.dunlin.core.Column;
-import dev.dunlin.core.Hashing;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,30 +32,6 @@ public record InputPart(int number, Batch rows) {
     List<InputPart> merged = new ArrayList<>();
     byNumber.forEach((number, rows) -> merged.add(new InputPart(number, Batch.concat(rows))));
     return merged;
-  }
-
-  /**
-   * Cuts input into at most so many slices, each with all the rows of some keys. The keys of a
-   * slice are neighbours in the stores, so each stored block is read for one slice only.
-   */
-  public static List<List<InputPart>> slice(List<InputPart> input, int keyCount, int count) {
-    List<List<InputPart>> slices = new ArrayList<>();
-    while (slices.size() < count) {
-      slices.add(new ArrayList<>());
-    }
-    for (InputPart part : input) {
-      long[] hashes = Hashing.hash(part.key(keyCount), part.rows.size());
-      int[] sliceOfRow = new int[hashes.length];
-      Arrays.setAll(sliceOfRow, row -> (int) ((hashes[row] & (Arc.TURN - 1)) * count / Arc.TURN));
-      Buckets buckets = new Buckets(sliceOfRow, count);
-      for (int slice = 0; slice < count; slice++) {
-        if (buckets.size(slice) > 0) {
-          slices.get(slice).add(new InputPart(part.number, buckets.take(part.rows, slice)));
-        }
-      }
-    }
-    slices.removeIf(List::isEmpty);
-    return slices;
   }
 
   public List<Column> key(int keyCount) {

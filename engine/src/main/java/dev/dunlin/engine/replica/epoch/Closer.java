@@ -3,9 +3,11 @@ package dev.dunlin.engine.replica.epoch;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.epoch.LogAppender.Request;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
@@ -14,6 +16,7 @@ import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Writes a node's logs: puts each input in an epoch, and closes the epochs as they fall due. */
@@ -187,16 +190,27 @@ public final class Closer {
     }
   }
 
+  /** Short epochs are of no use if even the tables cannot keep up with them. */
+  private long lagBesideStorm(long current, long unfinished) {
+    long lag = unfinished - pace.stormEpochs();
+    CatalogVersion catalog = catalogHistory.epochCatalog().catalog();
+    for (ShardWorker worker : localShards.runningWorkers()) {
+      lag = Math.max(lag, current - worker.reads().finishedFor(List.of(), catalog));
+    }
+    return Math.min(lag, unfinished);
+  }
+
   /** Closes the current epoch if it is due, and says when to call again if nothing else happens. */
   long closeIfDue(long finished) {
     long current = catalogHistory.current();
     pace.finished(finished);
     long unfinished = current - finished;
+    long lag = pace.stormEpochs() == 0 ? unfinished : lagBesideStorm(current, unfinished);
     ticks.release().forEach(held -> append(held.shard(), held.command().array(), () -> false));
     boolean isSetAside = appender.isSetAside(current);
     // Writes wait while an epoch that is set aside is open, and a longer one would gather nothing.
-    boolean isBehind = pace.isBehind(unfinished) && !isSetAside;
-    if (unfinished > TRICKLING_MAX) {
+    boolean isBehind = pace.isBehind(resourcePressure.isTight() ? unfinished : lag) && !isSetAside;
+    if (lag > TRICKLING_MAX) {
       return Long.MAX_VALUE;
     }
     if (isSetAside) {
@@ -214,7 +228,7 @@ public final class Closer {
     if (isBehind) {
       long trickleAtMillis =
           Math.max(pace.closedAtMillis() + TRICKLE_MILLIS, pace.dueAtMillis(current, false));
-      boolean isFarBehind = resourcePressure.isTight() || unfinished > OVERLAPPING_MAX;
+      boolean isFarBehind = resourcePressure.isTight() || lag > OVERLAPPING_MAX;
       dueAtMillis = isFarBehind ? trickleAtMillis : Math.min(dueAtMillis, trickleAtMillis);
     }
     boolean due = dueAtMillis <= pace.nowMillis();

@@ -45,6 +45,7 @@ public final class Pace {
   private final long epochMillis;
   private final EpochLength length;
   private final int unfinishedMax;
+  private final StormAllowance storm;
   private final Deque<Closing> unfinished = new ArrayDeque<>();
 
   /**
@@ -78,6 +79,7 @@ public final class Pace {
     length = EpochLength.of(settings, roster);
     epochMillis = length.leastMillis();
     unfinishedMax = Sizing.unfinishedMax(roster);
+    storm = new StormAllowance(unfinishedMax);
     idleMillis = IDLE_EPOCH_MILLIS + IDLE_SLACK_FACTOR * Sizing.slackMillis(roster);
     hurriedMillis = Math.min(epochMillis, Sizing.slackMillis(roster)) / 2;
     promptMillis = PROMPT_MILLIS + PROMPT_SLACK_FACTOR * Sizing.slackMillis(roster);
@@ -135,8 +137,17 @@ public final class Pace {
       waryUntilMillis = clock.nowMillis() + WARY_MILLIS;
     }
     while (!unfinished.isEmpty() && unfinished.getFirst().epoch() <= epoch) {
-      length.finishedIn(Math.max(0, clock.nowMillis() - unfinished.removeFirst().atMillis()));
+      long millis = Math.max(0, clock.nowMillis() - unfinished.removeFirst().atMillis());
+      if (storm.epochs() == 0) {
+        length.finishedIn(millis);
+      }
     }
+    storm.finished(epoch, unfinished.size());
+  }
+
+  /** How many of the unfinished epochs have only piled up behind one long version. */
+  long stormEpochs() {
+    return storm.epochs();
   }
 
   /** How long ago the oldest unfinished epoch closed. */
@@ -188,6 +199,7 @@ public final class Pace {
     if (epoch > lastClosed) {
       usualMillis += (clock.nowMillis() - closedAtMillis - usualMillis) / USUAL_EPOCHS;
       unfinished.addLast(new Closing(epoch, clock.nowMillis()));
+      storm.closed();
     }
     lastClosed = epoch;
     closedAtMillis = clock.nowMillis();
