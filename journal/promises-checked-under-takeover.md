@@ -71,7 +71,7 @@ These ran on three nodes at `26df372a1`, and were used from the manual.
 
 A first run of the `now()` views gave 16 differences. Its replaces had changed the session's zone and not the view's, which a replace keeps.
 
-One surprise stays. A member may replace her role's view with one over a table that only she may read. Nobody in the role can then read the view or replace it back.
+One surprise was that a member could [make her role's view unusable](bugs/member-makes-a-roles-view-unusable.md).
 
 ## Not covered
 

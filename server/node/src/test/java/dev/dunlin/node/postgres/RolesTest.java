@@ -161,6 +161,19 @@ class RolesTest extends ThreeUsers {
         .isEqualTo(DENIED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+  void aMemberCannotMakeHerRolesViewReadWhatOnlySheMay(String kind) throws SQLException {
+    run(admin, "CREATE TABLE lab.secret (n INT PRIMARY KEY); GRANT SELECT ON lab.secret TO ann");
+    run(ann, "CREATE " + kind + " lab.ours AS TABLE lab.pay");
+    run(admin, "REASSIGN OWNED BY ann TO analysts");
+
+    String replace = "CREATE OR REPLACE " + kind + " lab.ours AS ";
+    assertThat(stateOf(ann, replace + "TABLE lab.secret")).isEqualTo(DENIED);
+    run(ann, replace + "SELECT n + 1 AS n FROM lab.pay");
+    assertThat(rows(ann, "TABLE lab.ours")).containsExactly("2");
+  }
+
   @Test
   void aRolesViewsAreCountedTogether() throws SQLException {
     run(admin, "GRANT analysts TO bob; ALTER ROLE staff SET max_views = 2");

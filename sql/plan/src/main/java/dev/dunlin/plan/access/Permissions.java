@@ -179,6 +179,12 @@ public final class Permissions {
    * the inputs of its new query.
    */
   public void checkGivesNothingAway(Relation view) {
+    long owner = catalog.access().rights(view.name()).owner();
+    // A view is read with its owner's rights, so nobody in that role could read it or replace it.
+    if (owner != user.id() && view.kind() != Relation.Kind.FUNCTION && !readsInputs(owner, view)) {
+      throw denied("to replace " + view.name())
+          .withDetail("The role that owns it may not read its inputs. Ask an administrator.");
+    }
     for (String name : Readers.withAllNaming(Set.of(view.name()), catalog)) {
       Access.Rights rights = catalog.access().rights(name);
       if (rights.grants().keySet().stream()
