@@ -33,7 +33,26 @@ The results must be the same as before, since a start replays old definitions. S
 | before | 212 | 415 | 64 | 438 |
 | now | 146 | 283 | 65 | 192 |
 
+## Persistent maps
+
+The profile was then flat: a dozen walks took 3 to 10% each. So we built the first option after all, at far less cost than we had feared, since nearly every walk asks one of two questions.
+
+- *What has changed?* `Catalog.changeSince` compares two tries, and skips all that they share.
+- *What reads this?* `Catalog.possibleReaders` follows an index of names and ids. A walker runs its old loop over that short list, which is in the catalog's order. So a replay gives the same results and the same errors.
+
+The plan's `IntTrie` could already compare versions, so the catalog, the rights and the signatures use it too. PCollections was the other choice, and cannot do that.
+The digest of the relations is now a sum that each change updates. On the workers, `RetractedReaders` follows the plan's changes, where each new plan had looked at all of a table's readers.
+
+## Off the event loop
+
+Only a node that had never had a catalog planned on another thread. One that had fallen behind did so on its event loop, and on real machines [such nodes were voted out](slow-machines.md). So did every node that made a catalog snapshot.
+
+`Planning` now gives a worker a draft of the history, and the event loop takes that over when it is whole. To the rest of the node the barrier has just come later, so no protocol changes. Control records of under 4 KiB stay on the loop, since they take less than the way there and back.
+The draft shares the state machine, which is far too large to copy. So it cannot be dropped, and a roster that gives up inputs waits for it. Three of four simulator seeds plan every control record in this way.
+
 ## What is left
 
-**A definition's cost still grows with the catalog, and it is still planned on the event loop.** The profile is now flat: a dozen walks take 3 to 10% each. Among them are `CatalogDigest`, `Access.keeping`, `CatalogWeight`, `VersionClock`, `ViewWindows` and the copy of the maps.
-Under a retention, `ExpiringOperators` also takes a third of the workers' time while views change.
+**Writes still wait while a definition is planned,** since it governs the next epoch. A view of 38,000 conditions takes 0.6 s of CPU on each node, half of it to compile its expressions.
+To plan it while epochs go on would need a second planner with the same state, or definitions that govern from a later, agreed epoch. Neither was built.
+
+A definition still looks at every comment, and under a `max_views` at every view that has an owner. A change of users or schemas looks at all views. Workers index all of a table's conditions again for each new plan.

@@ -24,8 +24,11 @@ Default privileges could have let an analyst pass on rows that only she reads. S
 
 Administrators' views have no share by default. A bulk load is an overload, and would otherwise suspend the costliest view of every small cluster that has no users.
 
-`Shares` is the tree of accounts, and follows from the catalog and the plan. `Overloads` times one epoch after another on each owner. Once one is late, it asks its shards for their last CPU times, and logs `SuspendView`.
+`Shares` is the tree of accounts, and follows from the catalog and the plan. `Overloads` times one epoch after another on each owner. Once one is late, it asks its shards for their last CPU times, and logs `OverShare`.
 The log decides, so spares and replays agree. An order for a view that has been protected meanwhile does nothing.
+
+The waits before a return were at first the coordinator's own, so each new one began again at 10 s. They are now part of the catalog's state, and the order carries its node's time of day.
+To log only the count was the other choice, but a view with an hour to wait would then never return among frequent hand-overs.
 
 ## When a shard is overloaded
 
@@ -49,7 +52,6 @@ An earlier run at 80,000 a second refused nothing either. We have no run on a qu
 
 ## What is left
 
-- The waits before a return are kept by the coordinator, so a new roster starts them over.
 - A return is a trial: the view is built under whatever load there is, and suspended again if that is still too much.
 - Memory and disk have no shares, and one-off queries are charged to nobody.
 - The heap's shares in `Memory`, and the pacers of builds, moves and expiry, are still apart from this tree. They bound other things than views' CPU, and none was replaced.

@@ -165,7 +165,7 @@ public final class Engine {
                 .toList(),
             environment.memory(),
             environment.observer());
-    membership.excuseEventLoopWhile(localShards::isPlanning);
+    membership.excuseEventLoopWhile(localShards.planning()::holdsEventLoop);
     shardReplicas =
         new ShardReplicas(environment, localShards, log, TICK_MILLIS, new FromReplicas());
     resourcePressure = new ResourcePressure(environment, localShards);

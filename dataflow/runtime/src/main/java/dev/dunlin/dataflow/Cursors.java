@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;

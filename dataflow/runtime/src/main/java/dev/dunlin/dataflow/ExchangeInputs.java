@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;

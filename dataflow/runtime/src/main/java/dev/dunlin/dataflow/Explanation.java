@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.normal.CallShape;
 import dev.dunlin.dataflow.normal.FilterProject;

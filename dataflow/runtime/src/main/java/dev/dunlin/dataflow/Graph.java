@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireReader;
@@ -58,6 +59,7 @@ final class Graph implements Normaliser.Operators {
 
   private IntTrie<Node> nodes = new IntTrie<>();
   private IntTrie<ViewPlan> views = new IntTrie<>();
+  private IntTrie<ViewPlan> suspended = new IntTrie<>();
   private int nextOperator;
   private Prefilters prefilters = Prefilters.NONE;
   private RowLifetimes lifetimes = RowLifetimes.NONE;
@@ -76,6 +78,7 @@ final class Graph implements Normaliser.Operators {
     return new SharedPlan(
         nodes,
         views,
+        suspended,
         placer.exchangeInputsByLane(),
         placer.stages(),
         nextOperator,
@@ -108,7 +111,7 @@ final class Graph implements Normaliser.Operators {
     nodes = placer.read(in);
     cursors.read(in);
     StoredGraph stored = StoredGraph.read(in);
-    stored.views().forEach(view -> views = views.with(view.id().number(), view));
+    stored.views().forEach(this::putView);
     primaryKeys.putAll(stored.primaryKeys());
     onTrial.addAll(stored.onTrial());
     multiplying.addAll(stored.multiplying());
@@ -197,6 +200,13 @@ final class Graph implements Normaliser.Operators {
 
   IntTrie<Node> nodes() {
     return nodes;
+  }
+
+  private void putView(ViewPlan view) {
+    int number = view.id().number();
+    views = views.with(number, view);
+    suspended =
+        view.suspension().isPresent() ? suspended.with(number, view) : suspended.without(number);
   }
 
   IntTrie<ViewPlan> views() {
@@ -401,7 +411,7 @@ final class Graph implements Normaliser.Operators {
     // Older joins wait for the plan, so that their rows move once for all views of an epoch.
     joinMoves.widen(cursors::isUnplanned);
     ViewPlan old = views.find(view.id().number());
-    views = views.with(view.id().number(), view);
+    putView(view);
     update(nodes.get(view.tail().source()).withMoreViews(1));
     if (old != null) {
       update(nodes.get(old.tail().source()).withMoreViews(-1));
@@ -415,6 +425,7 @@ final class Graph implements Normaliser.Operators {
   void removeView(RelationId id) {
     ViewPlan view = views.get(id.number());
     views = views.without(id.number());
+    suspended = suspended.without(id.number());
     update(nodes.get(view.tail().source()).withMoreViews(-1));
     endTrial(id);
   }

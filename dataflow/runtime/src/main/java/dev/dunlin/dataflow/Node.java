@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntHashSet;
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.dataflow.match.Fanout;
 import dev.dunlin.dataflow.normal.Step;
 import java.util.ArrayDeque;
@@ -13,8 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -142,29 +143,24 @@ final class Node {
     return new Node(operator, edges, taps, viewCount + more, indexes);
   }
 
-  /**
-   * The operator with only some of its feeds, or with all if those are most of them. {@code
-   * earlier} serves again if it has just those, since it has compiled them.
-   */
-  Node narrowedTo(Predicate<Edge> isWanted, @Nullable Node earlier) {
-    List<Edge> someEdges = edges.values().stream().filter(isWanted).toList();
-    List<Tap> someTaps = taps.values().stream().filter(tap -> isWanted.test(tap.edge())).toList();
-    if (2 * (someEdges.size() + someTaps.size()) > allFeeds().size()) {
+  @Nullable Edge feed(int number) {
+    Tap tap = taps.find(number);
+    return tap == null ? edges.find(number) : tap.edge();
+  }
+
+  int feedCount() {
+    return edges.size() + taps.size();
+  }
+
+  /** This node, with an edge as another node has it: whole, as a tap, or not at all. */
+  Node withFeedOf(Node other, Edge edge) {
+    Edge whole = other.edges.find(edge.number());
+    Tap tap = other.taps.find(edge.number());
+    if (Objects.equals(whole, edges.find(edge.number()))
+        && Objects.equals(tap, taps.find(edge.number()))) {
       return this;
     }
-    if (earlier != null
-        && earlier.edges.values().equals(someEdges)
-        && earlier.taps.values().equals(someTaps)) {
-      return earlier;
-    }
-    Node some = new Node(operator);
-    for (Edge edge : someEdges) {
-      some = some.with(edge);
-    }
-    for (Tap tap : someTaps) {
-      some = some.with(tap);
-    }
-    return some;
+    return whole != null ? with(whole) : tap != null ? with(tap) : without(edge);
   }
 
   /** Built by the first shard that has rows for it: many versions never see any. */

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;

@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.plan.Relation;
 import java.util.List;

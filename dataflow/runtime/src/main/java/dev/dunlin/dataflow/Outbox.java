@@ -69,8 +69,8 @@ final class Outbox {
   }
 
   /**
-   * Does a slice of what {@link #sections} would have to do for very large lanes. Says how many rows
-   * that was, or 0 if nothing is left.
+   * Does a slice of what {@link #sections} would have to do for very large lanes. Says how many
+   * rows that was, or 0 if nothing is left.
    */
   long foldNext() {
     for (Lane lane : lanes.values()) {

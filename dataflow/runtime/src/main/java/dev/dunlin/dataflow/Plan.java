@@ -41,6 +41,9 @@ public interface Plan {
 
   Optional<Suspension> suspension(RelationId view);
 
+  /** Some may be past query versions, or not live yet. */
+  List<RelationId> suspendedViews();
+
   /** The suspended views that keep their rows. Some may be past query versions. */
   List<RelationId> viewsWithLastRows();
 

@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.match.CompiledExpression;
 import dev.dunlin.dataflow.normal.CallShape;

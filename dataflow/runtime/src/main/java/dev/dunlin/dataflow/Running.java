@@ -42,10 +42,7 @@ final class Running {
 
   private final LsmTree tree;
 
-  /** Its node with only the readers that need its expired rows, as of these nodes. */
-  private @Nullable Node told;
-
-  private @Nullable SharedPlan toldUnder;
+  private @Nullable RetractedReaders retracted;
 
   private ViewPlan[] views = NO_VIEWS;
   private @Nullable Watchers viewsUnder;
@@ -193,10 +190,9 @@ final class Running {
 
   /** The readers that have to be given the rows that it drops. */
   Node readersOfExpired(SharedPlan plan) {
-    if (told == null || toldUnder == null || !toldUnder.hasOperatorsOf(plan)) {
-      toldUnder = plan;
-      told = node.narrowedTo(edge -> plan.lifetimes().needsRetractions(edge, plan.nodes()), told);
+    if (retracted == null) {
+      retracted = new RetractedReaders(node.operator());
     }
-    return told;
+    return retracted.of(node, plan);
   }
 }

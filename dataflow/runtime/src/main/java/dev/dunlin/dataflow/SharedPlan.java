@@ -1,6 +1,7 @@
 package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Arc;
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.normal.Step;
@@ -22,6 +23,7 @@ import java.util.function.LongPredicate;
 record SharedPlan(
     IntTrie<Node> nodes,
     IntTrie<ViewPlan> views,
+    IntTrie<ViewPlan> suspended,
     IntTrie<ExchangeInput> exchangeInputsByLane,
     List<Stage> stages,
     int nextOperator,
@@ -76,8 +78,13 @@ record SharedPlan(
   }
 
   @Override
+  public List<RelationId> suspendedViews() {
+    return suspended.values().stream().map(ViewPlan::id).toList();
+  }
+
+  @Override
   public List<RelationId> viewsWithLastRows() {
-    return views.values().stream()
+    return suspended.values().stream()
         .filter(view -> view.suspension().filter(Suspension::keepsRows).isPresent())
         .map(ViewPlan::id)
         .toList();

@@ -3,6 +3,7 @@ package dev.dunlin.dataflow;
 import com.carrotsearch.hppc.IntHashSet;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Column;
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.dataflow.match.CompiledExpression;

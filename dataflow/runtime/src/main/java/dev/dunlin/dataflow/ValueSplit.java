@@ -1,5 +1,6 @@
 package dev.dunlin.dataflow;
 
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.Type;
 import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Measure;

@@ -2,6 +2,7 @@ package dev.dunlin.dataflow;
 
 import dev.dunlin.core.Column;
 import dev.dunlin.core.Hashing;
+import dev.dunlin.core.IntTrie;
 import dev.dunlin.core.Lists;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;

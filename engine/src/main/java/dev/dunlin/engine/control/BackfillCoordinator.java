@@ -95,10 +95,16 @@ public final class BackfillCoordinator {
     memory = environment.memory();
     backfillPacer = new BackfillPacer(settings, environment.eventLoop());
     oldViews = new OldViews(environment, log);
-    overloads = new Overloads(environment.eventLoop()::nowMillis, this::accounts, this::weigh, log);
+    overloads =
+        new Overloads(
+            environment.eventLoop()::nowMillis,
+            this::accounts,
+            this::weigh,
+            view -> log.accept(new BuildOrder.OverShare(view, environment.calendar().millis())));
     rebuilds =
         new Rebuilds(
             environment.eventLoop(),
+            environment.calendar(),
             backfillPacer,
             order -> oldViews.pass(order, localShards.catalogHistory().epochCatalog()));
     pastRows = new PastRows(environment.eventLoop(), keepChanges, log);

@@ -3,7 +3,6 @@ package dev.dunlin.engine.control;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.engine.machine.catalog.Shares;
-import dev.dunlin.engine.machine.protocol.BuildOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +45,7 @@ final class Overloads {
   private final LongSupplier clockMillis;
   private final Accounts accounts;
   private final Scales scales;
-  private final Consumer<BuildOrder> log;
+  private final Consumer<RelationId> suspend;
 
   /** One closed epoch at a time is timed until it finishes. */
   private long timedEpoch;
@@ -62,11 +61,12 @@ final class Overloads {
 
   private long closed;
 
-  Overloads(LongSupplier clockMillis, Accounts accounts, Scales scales, Consumer<BuildOrder> log) {
+  Overloads(
+      LongSupplier clockMillis, Accounts accounts, Scales scales, Consumer<RelationId> suspend) {
     this.accounts = accounts;
     this.clockMillis = clockMillis;
     this.scales = scales;
-    this.log = log;
+    this.suspend = suspend;
   }
 
   /** To be called whenever an epoch may have closed or finished. */
@@ -109,7 +109,7 @@ final class Overloads {
       return;
     }
     for (RelationId view : over.apply(period)) {
-      log.accept(new BuildOrder.SuspendView(view, BuildOrder.Cause.OVER_SHARE));
+      suspend.accept(view);
       relievedAfter = closed + 2;
     }
   }

@@ -10,6 +10,7 @@ import dev.dunlin.engine.machine.catalog.ViewChange;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.plan.Relation;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -58,7 +59,7 @@ final class Rebuilds {
   private final Loop clock;
   private final BackfillPacer backfillPacer;
   private final Consumer<BuildOrder> log;
-  private final ShareWaits shareWaits = new ShareWaits();
+  private final InstantSource calendar;
 
   /** By the origins of the views that have been tried, and are not back yet. */
   private final Map<RelationId, Due> due = new HashMap<>();
@@ -85,7 +86,9 @@ final class Rebuilds {
   private long lastSuspension;
   private long orderedAtMillis;
 
-  Rebuilds(Loop clock, BackfillPacer backfillPacer, Consumer<BuildOrder> log) {
+  Rebuilds(
+      Loop clock, InstantSource calendar, BackfillPacer backfillPacer, Consumer<BuildOrder> log) {
+    this.calendar = calendar;
     this.clock = clock;
     this.backfillPacer = backfillPacer;
     this.log = log;
@@ -139,10 +142,10 @@ final class Rebuilds {
   private void review(EpochCatalog epochCatalog) {
     reviewed = epochCatalog;
     suspended = new ArrayList<>();
-    for (Relation relation : epochCatalog.catalog().relations()) {
+    for (Relation.View relation : epochCatalog.suspendedViews()) {
       Suspension why = epochCatalog.plan().suspension(relation.id()).orElse(null);
       if (why != null && (why.isPassing() || why.isDeferred())) {
-        suspended.add((Relation.View) relation);
+        suspended.add(relation);
         lastSuspension = Math.max(lastSuspension, why.since());
       }
     }
@@ -228,7 +231,7 @@ final class Rebuilds {
     List<Relation.View> ready =
         suspended.stream()
             .filter(view -> !(mayBeInFuture && why.apply(view).isForTime()))
-            .filter(view -> hasWaitedForShare(view, why.apply(view), nowMillis))
+            .filter(view -> hasWaitedForShare(view, why.apply(view), epochCatalog))
             .filter(view -> due.getOrDefault(view.origin(), new Due(0, 0)).atMillis() <= nowMillis)
             .toList();
     List<Relation.View> chosen =
@@ -257,7 +260,8 @@ final class Rebuilds {
     log.accept(new BuildOrder.Rebuild(ids));
   }
 
-  private boolean hasWaitedForShare(Relation.View view, Suspension why, long nowMillis) {
-    return !why.isForShare() || shareWaits.isOver(view.origin(), why.since(), nowMillis);
+  private boolean hasWaitedForShare(Relation.View view, Suspension why, EpochCatalog rules) {
+    return !why.isForShare()
+        || rules.shareWaits().isOver(view.origin(), why.since(), calendar.millis());
   }
 }

@@ -1,16 +1,19 @@
 package dev.dunlin.engine.control;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.ViewChange;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.ViewFix;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,8 @@ final class Renewals {
 
   private record Try(long atMillis, long pauseMillis) {}
 
-  /** So that each plan is walked once. It has only views from before {@link #level}. */
-  private final Map<RelationId, Boolean> isOutdated = new HashMap<>();
-
+  private final SortedMap<RelationId, Relation.View> outdated = new TreeMap<>();
   private final Map<RelationId, Try> tries = new HashMap<>();
-  private @Nullable Level level;
   private @Nullable EpochCatalog reviewed;
   private List<Relation.View> due = List.of();
   private boolean isAnyBuilding;
@@ -71,29 +71,28 @@ final class Renewals {
 
   /** A view has a lower id than its readers, which its replace binds again too. */
   private void review(EpochCatalog rules) {
-    reviewed = rules;
     Level governing = rules.catalog().level();
-    if (governing != level) {
-      level = governing;
-      isOutdated.clear();
+    if (reviewed == null || governing != reviewed.catalog().level()) {
+      outdated.clear();
+      reviewed = null;
+    }
+    CatalogChange change =
+        rules.catalog().changeSince(reviewed == null ? CatalogVersion.EMPTY : reviewed.catalog());
+    reviewed = rules;
+    change.gone().forEach(relation -> outdated.remove(relation.id()));
+    for (Relation relation : change.come()) {
+      if (relation instanceof Relation.View view && ViewFix.isOutdated(view, governing)) {
+        outdated.put(view.id(), view);
+      }
     }
     due =
-        rules.catalog().relations().stream()
-            .filter(Relation.View.class::isInstance)
-            .map(Relation.View.class::cast)
-            .filter(view -> isOutdated(view, governing))
+        outdated.values().stream()
             .filter(view -> rules.plan().suspension(view.id()).isEmpty())
-            .sorted(Comparator.comparing(Relation::id))
             .toList();
     isAnyBuilding =
         rules.building().stream()
             .map(ViewChange::replaced)
             .flatMap(List::stream)
-            .anyMatch(view -> isOutdated(view, governing));
-  }
-
-  private boolean isOutdated(Relation.View view, Level governing) {
-    return view.planVersion() < governing.planVersion()
-        && isOutdated.computeIfAbsent(view.id(), _ -> ViewFix.isOutdated(view, governing));
+            .anyMatch(view -> outdated.containsKey(view.id()));
   }
 }

@@ -50,7 +50,8 @@ final class AbandonedTables {
     if (cluster.epochCatalog().catalog() != searched) {
       searched = cluster.epochCatalog().catalog();
       staged =
-          searched.relations().stream()
+          searched.tables().stream()
+              .map(Relation.class::cast)
               .filter(one -> StagedName.of(one).isPresent())
               .filter(one -> StagingTable.of(one).filter(StagingTable::isCommitted).isEmpty())
               .toList();

@@ -1,19 +1,24 @@
 package dev.dunlin.engine.gateway;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.expr.Expr;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.RestoreStep;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Bounds the memory that all definitions take together. Every node holds them all, planned and
@@ -34,9 +39,11 @@ final class CatalogWeight {
   /** Weighing encodes a definition, and a start must not do that to thousands in one turn. */
   private static final int WEIGHED_AT_ONCE_MAX = 64;
 
-  private IdentityHashMap<Relation, Long> weighed = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, Long> weighed = new IdentityHashMap<>();
+  private final Set<Relation> unweighed = Collections.newSetFromMap(new IdentityHashMap<>());
   private long weighedBytes;
-  private @Nullable EpochCatalog whollyWeighed;
+  private CatalogVersion followed = CatalogVersion.EMPTY;
+  private List<Relation.View> building = List.of();
 
   /** What a definition adds, or 0 if it is of a kind that adds next to nothing. */
   static long of(Definition definition) {
@@ -78,23 +85,29 @@ final class CatalogWeight {
     return weighedBytes;
   }
 
-  @SuppressWarnings("ReferenceEquality") // The rules are the same object until they change.
   private void weigh(EpochCatalog epochCatalog, int newCountMax) {
-    if (epochCatalog == whollyWeighed) {
-      return;
-    }
-    List<Relation> all = new ArrayList<>(epochCatalog.catalog().relations());
-    epochCatalog.building().forEach(change -> all.addAll(change.views()));
-    IdentityHashMap<Relation, Long> now = new IdentityHashMap<>(all.size());
-    int newCount = 0;
-    for (Relation relation : all) {
-      if (weighed.containsKey(relation) || ++newCount <= newCountMax) {
-        now.put(relation, weighed.computeIfAbsent(relation, CatalogWeight::of));
+    CatalogChange change = epochCatalog.catalog().changeSince(followed);
+    Set<Relation> gone = Collections.newSetFromMap(new IdentityHashMap<>());
+    gone.addAll(change.gone());
+    gone.addAll(building);
+    followed = epochCatalog.catalog();
+    building = epochCatalog.building().stream().flatMap(each -> each.views().stream()).toList();
+    for (Relation relation : Lists.<Relation>concat(change.come(), building)) {
+      if (!gone.remove(relation) && !weighed.containsKey(relation)) {
+        unweighed.add(relation);
       }
     }
-    weighed = now;
-    weighedBytes = now.values().stream().mapToLong(Long::longValue).sum();
-    whollyWeighed = newCount <= newCountMax ? epochCatalog : null;
+    for (Relation relation : gone) {
+      unweighed.remove(relation);
+      weighedBytes -= requireNonNullElse(weighed.remove(relation), 0L);
+    }
+    for (Relation relation :
+        unweighed.isEmpty()
+            ? List.<Relation>of()
+            : unweighed.stream().limit(newCountMax).toList()) {
+      unweighed.remove(relation);
+      weighedBytes += weighed.computeIfAbsent(relation, CatalogWeight::of);
+    }
   }
 
   private static long of(Relation relation) {

@@ -37,10 +37,7 @@ final class WriteAdmission {
 
   private static final long WARY_STEP_DIVISOR = 4;
 
-  /**
-   * While new owners catch up, it lets in this many times the learned bound on top
-   * of it.
-   */
+  /** While new owners catch up, it lets in this many times the learned bound on top of it. */
   private static final long BACKLOG_FACTOR = 8;
 
   /** A backlog that lasts longer than this is an overload. */

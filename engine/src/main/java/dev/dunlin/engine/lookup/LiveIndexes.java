@@ -1,9 +1,11 @@
 package dev.dunlin.engine.lookup;
 
 import dev.dunlin.core.RelationId;
+import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.operators.rewrite.Chain;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
@@ -12,11 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Knows the indexes that reads may use. It is not safe for several threads. */
 public final class LiveIndexes {
-  private @Nullable Catalog listed;
+  private Catalog listed = CatalogVersion.EMPTY;
   private Map<RelationId, List<Relation.View>> byRelation = Map.of();
 
   /** The way in which a read would get to each scan of a query. */
@@ -48,13 +50,16 @@ public final class LiveIndexes {
   @SuppressWarnings("ReferenceEquality") // Catalogs are immutable, and large.
   private List<Relation.View> of(RelationId relation, Query query, EpochCatalog catalog) {
     if (listed != catalog.catalog()) {
+      CatalogChange change = catalog.catalog().changeSince(listed);
       listed = catalog.catalog();
-      byRelation =
-          catalog.catalog().relations().stream()
-              .filter(each -> each.kind() == Relation.Kind.INDEX)
-              .map(Relation.View.class::cast)
-              .collect(
-                  Collectors.groupingBy(index -> catalog.catalog().scannedBy(index).getFirst()));
+      if (Stream.concat(change.gone().stream(), change.come().stream())
+          .anyMatch(each -> each.kind() == Relation.Kind.INDEX)) {
+        byRelation =
+            listed.relations().stream()
+                .filter(each -> each.kind() == Relation.Kind.INDEX)
+                .map(Relation.View.class::cast)
+                .collect(Collectors.groupingBy(index -> listed.scannedBy(index).getFirst()));
+      }
     }
     // An index lacks a transaction's own changes.
     return byRelation.getOrDefault(relation, List.of()).stream()

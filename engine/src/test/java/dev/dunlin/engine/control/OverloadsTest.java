@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.CpuPeriod;
-import dev.dunlin.engine.machine.protocol.BuildOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,7 @@ class OverloadsTest {
   private static final RelationId LIVE = new RelationId(1);
   private static final RelationId BUILDING = new RelationId(2);
 
-  private final List<BuildOrder> logged = new ArrayList<>();
+  private final List<RelationId> logged = new ArrayList<>();
   private final List<Consumer<CpuPeriod>> asked = new ArrayList<>();
   private List<RelationId> overLive = List.of(LIVE);
   private long nowMillis;
@@ -43,7 +42,7 @@ class OverloadsTest {
   void onlyLatenessOnABusyShardSuspends(
       long lagMillis, long busyPercent, long corePercent, boolean suspends) {
     run(1_500, lagMillis, busyPercent, corePercent);
-    assertThat(logged).isEqualTo(suspends ? List.of(suspension(LIVE)) : List.of());
+    assertThat(logged).isEqualTo(suspends ? List.of(LIVE) : List.of());
   }
 
   @Test
@@ -52,22 +51,7 @@ class OverloadsTest {
     run(2_000, 700, 90, 90);
     assertThat(logged).isEmpty();
     run(1_000, 700, 90, 90);
-    assertThat(logged).containsExactly(suspension(BUILDING));
-  }
-
-  @Test
-  void theWaitForARebuildDoublesAndIsForgottenAfterACalmHour() {
-    ShareWaits waits = new ShareWaits();
-    List<Long> seconds = new ArrayList<>();
-    for (long since = 0; since < 4; since++) {
-      nowMillis += since == 3 ? 3_601_000 : 1_000;
-      long fromMillis = nowMillis;
-      while (!waits.isOver(LIVE, since, nowMillis)) {
-        nowMillis += 1_000;
-      }
-      seconds.add((nowMillis - fromMillis) / 1_000);
-    }
-    assertThat(seconds).containsExactly(10L, 20L, 40L, 10L);
+    assertThat(logged).containsExactly(BUILDING);
   }
 
   /** An epoch closes every 10 ms. */
@@ -80,9 +64,5 @@ class OverloadsTest {
                   200_000_000, 2_000_000 * busyPercent, Map.of(1, 2_000_000 * corePercent))));
       asked.clear();
     }
-  }
-
-  private static BuildOrder suspension(RelationId view) {
-    return new BuildOrder.SuspendView(view, BuildOrder.Cause.OVER_SHARE);
   }
 }

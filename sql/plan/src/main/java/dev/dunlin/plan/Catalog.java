@@ -4,6 +4,7 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.connect.Connectors;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +23,23 @@ public interface Catalog {
         .filter(Relation.Table.class::isInstance)
         .map(Relation.Table.class::cast)
         .toList();
+  }
+
+  /**
+   * In the order of their creation, at least all the views and functions that depend at any depth
+   * on one of these names or ids, by their texts or by their plans.
+   */
+  default List<Relation> possibleReaders(Collection<String> names, Collection<RelationId> ids) {
+    return relations();
+  }
+
+  default List<Relation> possibleReaders(Collection<? extends Relation> inputs) {
+    return possibleReaders(
+        inputs.stream().map(Relation::name).toList(), inputs.stream().map(Relation::id).toList());
+  }
+
+  default CatalogChange changeSince(Catalog before) {
+    return new CatalogChange(before.relations(), relations());
   }
 
   /** The tables and materialized views that a view's plan reads. */

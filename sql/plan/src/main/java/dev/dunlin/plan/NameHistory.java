@@ -113,7 +113,7 @@ public record NameHistory(
     List<Vacated> names = new ArrayList<>(vacated);
     Map<RelationId, ColumnHistory> tables = new TreeMap<>(columns);
     List<Relation> replaced = new ArrayList<>();
-    for (Relation old : CatalogChange.between(before, now).gone()) {
+    for (Relation old : now.changeSince(before).gone()) {
       Relation next = now.findByOrigin(old.origin()).orElse(null);
       if ((next == null || !next.name().equals(old.name())) && canBeFollowed(old)) {
         names.add(new Vacated(old.name(), old.origin(), epoch));
@@ -151,7 +151,7 @@ public record NameHistory(
    * counts as renamed then.
    */
   private static List<Vacated> newcomers(Catalog before, Catalog now, long epoch) {
-    return CatalogChange.between(before.committed(), now).come().stream()
+    return now.changeSince(before.committed()).come().stream()
         .filter(relation ->
             canBeFollowed(relation) && before.findByOrigin(relation.origin()).isPresent())
         .filter(relation ->

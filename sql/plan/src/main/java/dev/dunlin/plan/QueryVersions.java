@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** The latest query versions of one relation, oldest first. There is at least one. */
 public record QueryVersions(List<Entry> entries) {
@@ -130,5 +131,13 @@ public record QueryVersions(List<Entry> entries) {
       }
     }
     return OptionalLong.empty();
+  }
+
+  /** Those that have an {@linkplain #endOf end}. */
+  public List<RelationId> endedOrigins() {
+    return IntStream.range(1, entries.size())
+        .filter(place -> !entries.get(place - 1).origin().equals(entries.get(place).origin()))
+        .mapToObj(place -> entries.get(place - 1).origin())
+        .toList();
   }
 }

@@ -25,7 +25,7 @@ public final class Readers {
   /** The materialized views that read a plain view or a function at any depth, oldest first. */
   public static List<Relation.View> over(Relation.PlainView plain, Catalog catalog) {
     List<Relation.View> direct =
-        catalog.relations().stream()
+        catalog.possibleReaders(List.of(plain)).stream()
             .flatMap(each -> each instanceof Relation.View view ? Stream.of(view) : Stream.empty())
             .filter(view -> view.plainViews().contains(plain.id()))
             .toList();
@@ -38,7 +38,7 @@ public final class Readers {
     Map<RelationId, Relation.View> found = new LinkedHashMap<>();
     first.forEach(view -> found.put(view.id(), view));
     // A query version is newer than all that it reads, so one pass is enough.
-    for (Relation relation : catalog.relations()) {
+    for (Relation relation : catalog.possibleReaders(first)) {
       if (relation instanceof Relation.View view
           && first.stream().anyMatch(below -> view.id().compareTo(below.id()) > 0)
           && catalog.scannedBy(view).stream().anyMatch(found::containsKey)) {
@@ -51,9 +51,10 @@ public final class Readers {
   /** These names, and those of the views and functions whose texts reach them at any depth. */
   public static Set<String> withAllNaming(Set<String> names, Catalog catalog) {
     Set<String> reached = new HashSet<>(names);
+    List<Relation> others = catalog.possibleReaders(names, List.of());
     for (int count = 0; count < reached.size(); ) {
       count = reached.size();
-      for (Relation other : catalog.relations()) {
+      for (Relation other : others) {
         if (namesAny(other, reached)) {
           reached.add(other.name());
         }
@@ -62,7 +63,6 @@ public final class Readers {
     return reached;
   }
 
-  /** It is run for every view of a catalog, and so makes no stream. */
   public static boolean namesAny(Relation view, Set<String> names) {
     for (Relation.PlainView.Input input : inputsOf(view)) {
       if (names.contains(input.name())) {
@@ -86,7 +86,7 @@ public final class Readers {
    * quoted body counts as the text of each materialized view that calls it.
    */
   public static Map<String, RelationId> naming(Set<String> names, Catalog catalog) {
-    return catalog.relations().stream()
+    return catalog.possibleReaders(names, List.of()).stream()
         .filter(view ->
             inputsOf(view).stream().anyMatch(input -> names.contains(input.name()))
                 || (view instanceof Relation.View caller
@@ -102,7 +102,7 @@ public final class Readers {
   public static List<Relation.PlainView> plainOver(List<Relation.View> views, Catalog catalog) {
     Set<String> names = views.stream().map(Relation::name).collect(Collectors.toSet());
     List<Relation.PlainView> found = new ArrayList<>();
-    for (Relation relation : catalog.relations()) {
+    for (Relation relation : catalog.possibleReaders(views)) {
       if (relation instanceof Relation.PlainView plain
           && plain.inputs().stream().anyMatch(input -> names.contains(input.name()))) {
         found.add(plain);

@@ -1,5 +1,6 @@
 package dev.dunlin.plan;
 
+import dev.dunlin.core.HashTrie;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
@@ -9,8 +10,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Who made each query version, and when, by its id. Rebuilds have none. Immutable. */
-public record Signatures(Map<RelationId, Signature> byId) {
-  public static final Signatures NONE = new Signatures(Map.of());
+public record Signatures(HashTrie<RelationId, Signature> byId) {
+  public static final Signatures NONE = new Signatures(new HashTrie<>());
 
   /** The author goes by name, so that the record outlasts the user. */
   public record Signature(String author, long micros) {}
@@ -21,9 +22,9 @@ public record Signatures(Map<RelationId, Signature> byId) {
 
   /** With one signature for the ids after a number, up to another. */
   public Signatures with(int afterNumber, int lastNumber, Signature signature) {
-    Map<RelationId, Signature> more = new TreeMap<>(byId);
+    HashTrie<RelationId, Signature> more = byId;
     for (int number = afterNumber + 1; number <= lastNumber; number++) {
-      more.put(new RelationId(number), signature);
+      more = more.with(new RelationId(number), signature);
     }
     return new Signatures(more);
   }
@@ -31,7 +32,7 @@ public record Signatures(Map<RelationId, Signature> byId) {
   public Signatures keeping(Predicate<RelationId> isKept) {
     Map<RelationId, Signature> fewer = new TreeMap<>(byId);
     fewer.keySet().removeIf(isKept.negate());
-    return new Signatures(fewer);
+    return new Signatures(HashTrie.copyOf(fewer));
   }
 
   public void write(WireWriter out) {
@@ -43,6 +44,8 @@ public record Signatures(Map<RelationId, Signature> byId) {
 
   public static Signatures read(WireReader in) {
     return new Signatures(
-        in.readMap(RelationId::read, from -> new Signature(from.readString(), from.readLong())));
+        HashTrie.copyOf(
+            in.readMap(
+                RelationId::read, from -> new Signature(from.readString(), from.readLong()))));
   }
 }

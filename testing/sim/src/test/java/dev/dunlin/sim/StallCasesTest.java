@@ -108,9 +108,11 @@ class StallCasesTest {
   /** So many groups are folded, divided and applied in slices. */
   @Test
   void aCorrectionOfAsManyGroupsAsPaymentsIsExact() {
-    String groups = "SELECT country, id / 2 AS pair, max(id) FROM payments JOIN cards USING (card) GROUP BY 1, 2";
+    String groups =
+        "SELECT country, id / 2 AS pair, max(id) FROM payments JOIN cards USING (card) GROUP BY 1, 2";
     console.define(database, VIEW + "pairs AS " + groups);
-    console.define(database, VIEW + "sums AS SELECT country, count(*), sum(max) FROM pairs GROUP BY 1");
+    console.define(
+        database, VIEW + "sums AS SELECT country, count(*), sum(max) FROM pairs GROUP BY 1");
     write("INSERT INTO cards VALUES (1, 10)");
     fillPayments();
     List<Changes> sums = follow("sums");
@@ -121,7 +123,8 @@ class StallCasesTest {
     assertThat(
             IntStream.range(0, storm.rows().size())
                 .mapToObj(row -> storm.ops().get(row) + " " + storm.rows().row(row)))
-        .containsExactlyInAnyOrder("DELETE [10, 50000, 2500000000]", "INSERT [20, 50000, 2500000000]");
+        .containsExactlyInAnyOrder(
+            "DELETE [10, 50000, 2500000000]", "INSERT [20, 50000, 2500000000]");
   }
 
   @Test

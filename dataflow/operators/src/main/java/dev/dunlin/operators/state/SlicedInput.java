@@ -10,8 +10,8 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Cuts an operator's input into slices, each with all the rows of some keys. The keys of a slice are
- * neighbours in the stores, so each stored block is read for one slice only. Many parts are cut
+ * Cuts an operator's input into slices, each with all the rows of some keys. The keys of a slice
+ * are neighbours in the stores, so each stored block is read for one slice only. Many parts are cut
  * in several steps.
  */
 public final class SlicedInput {

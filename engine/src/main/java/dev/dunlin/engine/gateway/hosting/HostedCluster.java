@@ -80,7 +80,8 @@ public final class HostedCluster implements Cluster {
   private final HostInquiries versions;
 
   private HostStatus status = HostStatus.UNKNOWN;
-  private boolean isLoading;
+  private boolean isPlanning;
+  private @Nullable ToGuest unplanned;
   private boolean abandoned;
 
   /** The catalog's epoch at the host's first status, before which the gateway sends nothing. */
@@ -193,7 +194,25 @@ public final class HostedCluster implements Cluster {
   }
 
   private @Nullable ToGuest poll() {
-    return isLoading ? null : link.poll();
+    if (isPlanning) {
+      return null;
+    }
+    ToGuest next = unplanned == null ? link.poll() : unplanned;
+    unplanned = null;
+    return next;
+  }
+
+  /** Handles a message again, before any other, once the catalog history has moved. */
+  private void awaitPlanning(ToGuest message) {
+    unplanned = message;
+    isPlanning = true;
+  }
+
+  private void planned() {
+    isPlanning = false;
+    if (!abandoned) {
+      advance();
+    }
   }
 
   private void handle(ToGuest message) {
@@ -203,8 +222,10 @@ public final class HostedCluster implements Cluster {
         // The host times the answer, though a spare's trees or the stream of a shard that is moving
         // here may have brought this barrier first.
         reportedEpoch = Math.min(reportedEpoch, barrier.epoch());
-        if (barrier.epoch() == catalogHistory.current()) {
-          localShards.closeEpoch(barrier.notices());
+        if (barrier.epoch() == catalogHistory.current()
+            && !localShards.tryCloseEpoch(barrier.notices(), this::planned)) {
+          awaitPlanning(barrier);
+          return;
         }
         catalogHistory.checkShared(barrier.epoch() + 1, own -> own == barrier.digest());
         out.hostHasBarrierOf(barrier.epoch(), barrier.majorityEpoch());
@@ -239,28 +260,12 @@ public final class HostedCluster implements Cluster {
     }
   }
 
-  /** Planning thousands of views takes seconds, and the event loop follows logs meanwhile. */
   private void load(ToGuest.Checkpoint checkpoint) {
-    if (!catalogHistory.isBlank()) {
-      localShards.plan(() -> catalogHistory.catchUp(checkpoint.stores(), checkpoint.cut()));
-      return;
-    }
-    isLoading = true;
-    Runnable prepare =
-        () -> {
-          Runnable takeOver = catalogHistory.prepareCatchUp(checkpoint.stores(), checkpoint.cut());
-          environment.eventLoop().execute(() -> finishLoad(checkpoint, takeOver));
-        };
-    environment.workers().getFirst().execute(() -> localShards.plan(prepare));
-  }
-
-  private void finishLoad(ToGuest.Checkpoint checkpoint, Runnable takeOver) {
-    // The roster that ended the term may have begun another history.
-    if (!abandoned) {
-      takeOver.run();
-      isLoading = false;
-      load(checkpoint);
-      advance();
+    if (catalogHistory.current() > checkpoint.cut()) {
+      catalogHistory.markSafe(checkpoint.cut());
+    } else {
+      awaitPlanning(checkpoint);
+      localShards.planning().catchUp(checkpoint.stores(), checkpoint.cut(), this::planned);
     }
   }
 

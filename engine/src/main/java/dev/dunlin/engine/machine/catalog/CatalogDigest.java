@@ -1,7 +1,6 @@
 package dev.dunlin.engine.machine.catalog;
 
 import dev.dunlin.core.Hashing;
-import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -36,11 +35,7 @@ final class CatalogDigest {
       digest += then(NO_RECORDS, dated.version(), dated.controlRecord().encode());
     }
     CatalogVersion catalog = rules.catalog();
-    for (Relation relation : catalog.relations()) {
-      digest = Hashing.combine(digest, relation.id().number());
-      digest = Hashing.combine(digest, relation.name().hashCode());
-      digest = Hashing.combine(digest, catalog.firstVersion(relation.id()));
-    }
+    digest = Hashing.combine(digest, catalog.relationsDigest());
     for (ViewChange change : rules.building()) {
       digest = Hashing.combine(digest, change.id().number());
     }

@@ -113,7 +113,7 @@ final class CatalogEdit {
 
   /** Rights and marks go by name, and must not pass to the next relation of that name. */
   static CatalogVersion withoutStaleNames(CatalogVersion catalog, Builds builds) {
-    return catalog.keepingNames(name -> catalog.find(name).isPresent() || builds.creates(name));
+    return catalog.keepingNames(builds::creates);
   }
 
   /** Returns whether it has changed anything. */

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules of each recent epoch. They come from the words as epochs close, or from a checkpoint
@@ -51,17 +52,28 @@ public final class CatalogHistory {
   private static final long SETTLED_EPOCHS = 100;
   private static final long SETTLED_PART = 16;
 
+  /** Control records of this part of a catalog snapshot's least size take a millisecond or so. */
+  private static final long QUICK_PART = 1_024;
+
   private final CatalogStateMachine.Listener listener;
-  private final NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
+  private NavigableMap<Long, Era> rulesFrom = new TreeMap<>();
 
   /** Each epoch's control records, {@linkplain Decisions#settled settled}. */
-  private final NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
+  private NavigableMap<Long, List<Bytes>> noticesByEpoch = new TreeMap<>();
 
-  private final TreeSet<Long> cuts = new TreeSet<>();
-  private final NavigableMap<Long, Bytes> catalogSnapshotsByEpoch = new TreeMap<>();
+  private TreeSet<Long> cuts = new TreeSet<>();
+  private NavigableMap<Long, Bytes> catalogSnapshotsByEpoch = new TreeMap<>();
   private final long catalogSnapshotBytesMin;
   private final UnaryOperator<Planner> planners;
+
+  /** While there is a {@link #draft}, it has the state machine, and that one's events wait here. */
+  private HeldEvents events = new HeldEvents();
+
   private GuardedStateMachine catalogStateMachine;
+
+  /** The rules of the current epoch, while a draft has the state machine. */
+  private @Nullable EpochCatalog rulesBeforeDraft;
+
   private long catalogSnapshotBytes;
   private long lastingBytes;
   private long lastingDigest = CatalogDigest.NO_RECORDS;
@@ -84,7 +96,8 @@ public final class CatalogHistory {
     this.planners = planners;
     this.catalogSnapshotBytesMin = catalogSnapshotBytesMin;
     this.listener = listener;
-    catalogStateMachine = new GuardedStateMachine(listener, planners);
+    catalogStateMachine = new GuardedStateMachine(events, planners);
+    events.release(listener);
     rulesFrom.put(0L, presentEra());
   }
 
@@ -129,7 +142,7 @@ public final class CatalogHistory {
 
   /** The rules of the current epoch. */
   public EpochCatalog epochCatalog() {
-    return catalogStateMachine.epochCatalog();
+    return rulesBeforeDraft == null ? catalogStateMachine.epochCatalog() : rulesBeforeDraft;
   }
 
   /** The rules of an epoch up to the current one, unless it is well behind the safe cut. */
@@ -189,6 +202,18 @@ public final class CatalogHistory {
 
   public boolean hasUnsafeCut() {
     return cuts.higher(safeCut) != null;
+  }
+
+  /** Whether {@link #close} would be done sooner than handing it to another thread. */
+  public boolean closesQuickly(List<Bytes> notices) {
+    long bytes = 0;
+    for (Bytes notice : notices) {
+      if (Command.takesWholeCatalog(notice.array())) {
+        return false;
+      }
+      bytes += notice.array().length;
+    }
+    return bytes <= catalogSnapshotBytesMin / QUICK_PART;
   }
 
   /** Every shard has closed the current epoch, with these notices. */
@@ -286,28 +311,34 @@ public final class CatalogHistory {
   }
 
   /**
-   * Does the work of {@link #catchUp} for a blank ledger, on any thread: planning thousands of
-   * views takes seconds. Running the result takes it over, unless this ledger is no longer blank.
+   * A copy that any one thread may change. Until it is {@linkplain #takeOver taken over}, this
+   * history may only be read and {@linkplain #markSafe marked}. A blank one shares nothing with its
+   * draft, which can therefore be dropped.
    */
-  public Runnable prepareCatchUp(SortedMap<Long, List<Batch>> stores, long cut) {
-    HeldEvents events = new HeldEvents();
-    CatalogHistory prepared = new CatalogHistory(events, catalogSnapshotBytesMin, planners);
-    prepared.catchUp(stores, cut);
-    return () -> {
-      if (isBlank()) {
-        takeOver(prepared);
-        events.release(listener);
-      }
-    };
+  public CatalogHistory draft() {
+    CatalogHistory draft = new CatalogHistory(listener, catalogSnapshotBytesMin, planners);
+    if (!isBlank()) {
+      rulesBeforeDraft = epochCatalog();
+      draft.copy(this);
+    }
+    draft.events.hold();
+    return draft;
   }
 
-  private void takeOver(CatalogHistory other) {
+  /** The listener then hears all that has happened in the draft. */
+  public void takeOver(CatalogHistory draft) {
+    copy(draft);
+    rulesBeforeDraft = null;
+    events.release(listener);
+  }
+
+  private void copy(CatalogHistory other) {
     catalogStateMachine = other.catalogStateMachine;
-    rulesFrom.clear();
-    rulesFrom.putAll(other.rulesFrom);
-    noticesByEpoch.putAll(other.noticesByEpoch);
-    cuts.addAll(other.cuts);
-    catalogSnapshotsByEpoch.putAll(other.catalogSnapshotsByEpoch);
+    events = other.events;
+    rulesFrom = new TreeMap<>(other.rulesFrom);
+    noticesByEpoch = new TreeMap<>(other.noticesByEpoch);
+    cuts = new TreeSet<>(other.cuts);
+    catalogSnapshotsByEpoch = new TreeMap<>(other.catalogSnapshotsByEpoch);
     catalogSnapshotBytes = other.catalogSnapshotBytes;
     lastingBytes = other.lastingBytes;
     lastingDigest = other.lastingDigest;

@@ -105,6 +105,7 @@ public final class CatalogStateMachine {
   private PartialVersions partialVersions = PartialVersions.NONE;
   private VersionClock clock = VersionClock.NONE;
   private Horizons horizons = Horizons.NONE;
+  private ShareWaits shareWaits = ShareWaits.NONE;
   private EpochCatalog epochCatalog =
       new EpochCatalog(
           catalog,
@@ -117,7 +118,8 @@ public final class CatalogStateMachine {
           restored,
           partialVersions,
           clock,
-          horizons);
+          horizons,
+          shareWaits);
 
   CatalogStateMachine(Listener listener) {
     this(listener, UnaryOperator.identity());
@@ -243,6 +245,9 @@ public final class CatalogStateMachine {
       clock.write(out);
       viewChanges.prepared.write(out);
     }
+    if (catalog.level().isAtLeast(Level.V9)) {
+      shareWaits.write(out);
+    }
     return new Bytes(out.toBytes());
   }
 
@@ -277,6 +282,7 @@ public final class CatalogStateMachine {
     if (level.isAtLeast(Level.V7)) {
       viewChanges.prepared.read(in);
     }
+    shareWaits = level.isAtLeast(Level.V9) ? ShareWaits.read(in) : ShareWaits.NONE;
     planRetentions(List::of, version);
     recapped = version;
 
@@ -313,10 +319,7 @@ public final class CatalogStateMachine {
   private void take(Command.ControlRecord controlRecord, long version) {
     switch (controlRecord) {
       case Command.Define define -> define(define, version);
-      // It may have been protected since it was weighed.
-      case Command.Build(BuildOrder.SuspendView one)
-          when one.cause() == BuildOrder.Cause.OVER_SHARE
-              && Shares.protectedViews(catalog).contains(one.view()) -> {}
+      case Command.Build(BuildOrder.OverShare over) -> suspendForShare(over, version);
       case Command.Build(BuildOrder order) -> {
         // A definition that comes after its cancel is taken for a repeat.
         if (order instanceof BuildOrder.Cancel(long ticket)) {
@@ -345,6 +348,23 @@ public final class CatalogStateMachine {
       case Command.Watch watch ->
           interests.set(watch.relation(), watch.node(), watch.interest(), version);
     }
+  }
+
+  /**
+   * The view may have been protected or dropped since it was weighed, and several nodes may say so.
+   */
+  private void suspendForShare(BuildOrder.OverShare over, long version) {
+    if (planner.suspension(over.view()).isPresent()
+        || Shares.protectedViews(catalog).contains(over.view())) {
+      return;
+    }
+    plannedViews().stream()
+        .filter(view -> view.id().equals(over.view()))
+        .findAny()
+        .ifPresent(view -> {
+          viewChanges.obey(over, version);
+          shareWaits = shareWaits.suspending(view.origin(), version, over.atMillis());
+        });
   }
 
   /**
@@ -455,7 +475,8 @@ public final class CatalogStateMachine {
             restored,
             partialVersions,
             clock,
-            horizons);
+            horizons,
+            shareWaits);
     listener.published(epochCatalog);
     listener.applied(controlRecords, version);
   }

@@ -6,7 +6,9 @@ import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.machine.catalog.CatalogEntries.Entry;
 import dev.dunlin.plan.Catalog;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.DefinitionCodec;
 import dev.dunlin.plan.HiddenTables;
 import dev.dunlin.plan.Level;
@@ -15,7 +17,6 @@ import dev.dunlin.plan.NameHistory;
 import dev.dunlin.plan.Numbering;
 import dev.dunlin.plan.QueryVersions;
 import dev.dunlin.plan.Relation;
-import dev.dunlin.plan.Rels;
 import dev.dunlin.plan.SavedCatalog;
 import dev.dunlin.plan.Signatures;
 import dev.dunlin.plan.StagedName;
@@ -23,8 +24,7 @@ import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.access.Access;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogVersion implements Catalog {
   public static final CatalogVersion EMPTY =
       new CatalogVersion(
-          new Entries(Map.of(), Map.of()),
+          CatalogEntries.EMPTY,
           0,
           TableDates.NONE,
           Access.NONE,
@@ -47,40 +47,13 @@ public final class CatalogVersion implements Catalog {
           Numbering.PLAIN,
           OpenTransactions.NONE);
 
-  private record Entry(Relation relation, QueryVersions versions, List<RelationId> scanned) {
-    Entry(Relation relation, QueryVersions versions) {
-      this(
-          relation,
-          versions,
-          relation instanceof Relation.View view ? Rels.relations(view.query()) : List.of());
-    }
-  }
-
   private static final Map<RelationId, Entry> HIDDEN =
       HiddenTables.ALL.stream()
           .collect(
               Collectors.toMap(
                   Relation::id, table -> new Entry(table, QueryVersions.first(table, 0))));
 
-  /**
-   * The relations, which versions share until one changes. The maps are filled before the first
-   * version that has them is given out, and the lists are made when first asked for.
-   */
-  private static final class Entries {
-    /** An entry is under its id, and under its origin too if that is another. */
-    final Map<RelationId, Entry> byId;
-
-    final Map<String, Relation> byName;
-    volatile @Nullable List<Relation> relations;
-    volatile @Nullable List<Relation.Table> tables;
-
-    Entries(Map<RelationId, Entry> byId, Map<String, Relation> byName) {
-      this.byId = new LinkedHashMap<>(byId);
-      this.byName = new HashMap<>(byName);
-    }
-  }
-
-  private final Entries entries;
+  private final CatalogEntries entries;
   private final int lastNumber;
   private final TableDates tableDates;
   private final Access access;
@@ -94,7 +67,7 @@ public final class CatalogVersion implements Catalog {
   private volatile @Nullable CatalogVersion committed;
 
   private CatalogVersion(
-      Entries entries,
+      CatalogEntries entries,
       int lastNumber,
       TableDates tableDates,
       Access access,
@@ -114,7 +87,7 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public Optional<Relation> find(String name) {
-    return Optional.ofNullable(entries.byName.get(name));
+    return Optional.ofNullable(entries.find(name));
   }
 
   @Override
@@ -151,26 +124,40 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public Optional<Relation> successorOf(RelationId origin) {
-    return entries.byId.values().stream()
-        .filter(entry -> entry.versions().endOf(origin).isPresent())
-        .map(Entry::relation)
-        .findFirst();
+    return entries.successorOf(origin);
   }
 
   @Override
   public List<Relation> relations() {
-    List<Relation> known = entries.relations;
-    if (known == null) {
-      known = listRelations();
-      entries.relations = known;
-    }
-    return known;
+    return entries.relations();
+  }
+
+  @Override
+  public List<Relation> possibleReaders(Collection<String> names, Collection<RelationId> ids) {
+    return entries.readersOf(names, ids);
+  }
+
+  @Override
+  public CatalogChange changeSince(Catalog before) {
+    return before instanceof CatalogVersion older
+        ? entries.changeSince(older.entries)
+        : Catalog.super.changeSince(before);
+  }
+
+  /** Compares its relations as {@link #relations} lists them. */
+  Comparator<Relation> inOrder() {
+    return Comparator.comparingInt(relation -> entries.placeOf(relation.id()));
+  }
+
+  /** See {@link CatalogDigest}. */
+  long relationsDigest() {
+    return entries.digest();
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // Comparing two plans would cost more than it saves.
   public List<RelationId> scannedBy(Relation.View view) {
-    Entry entry = entries.byId.get(view.id());
+    Entry entry = entries.find(view.id());
     return entry != null && entry.relation() == view
         ? entry.scanned()
         : Catalog.super.scannedBy(view);
@@ -178,19 +165,7 @@ public final class CatalogVersion implements Catalog {
 
   @Override
   public List<Relation.Table> tables() {
-    List<Relation.Table> known = entries.tables;
-    if (known == null) {
-      known = Catalog.super.tables();
-      entries.tables = known;
-    }
-    return known;
-  }
-
-  private List<Relation> listRelations() {
-    return entries.byId.entrySet().stream()
-        .filter(pair -> pair.getKey().equals(pair.getValue().relation().id()))
-        .map(pair -> pair.getValue().relation())
-        .toList();
+    return entries.tables();
   }
 
   @Override
@@ -253,7 +228,7 @@ public final class CatalogVersion implements Catalog {
 
   /** Whether an origin is gone, as opposed to present or yet to be created. */
   public boolean isDropped(RelationId id) {
-    return id.number() <= lastNumber && !entries.byId.containsKey(id);
+    return id.number() <= lastNumber && entries.find(id) == null;
   }
 
   int lastNumber() {
@@ -274,39 +249,27 @@ public final class CatalogVersion implements Catalog {
   CatalogVersion trimmed() {
     PastVersions old =
         PastVersions.beyondLimits(relations().stream().map(this::queryVersions).toList());
-    CatalogVersion next =
-        new CatalogVersion(
-            new Entries(Map.of(), Map.of()),
-            lastNumber,
-            tableDates,
-            access,
-            connectors,
-            level,
-            numbering,
-            uncommitted);
-    relations()
-        .forEach(relation ->
-            next.put(
-                new Entry(
-                    relation,
-                    queryVersions(relation)
-                        .forgetting(old.endedThrough(), old.sqlEndedThrough()))));
-    return next;
+    CatalogEntries next = entries;
+    for (Relation relation : relations()) {
+      QueryVersions all = queryVersions(relation);
+      QueryVersions kept = all.forgetting(old.endedThrough(), old.sqlEndedThrough());
+      next = kept.equals(all) ? next : next.with(new Entry(relation, kept));
+    }
+    return with(next);
   }
 
   /** See {@link Leftovers}. */
   CatalogVersion withoutPastVersions() {
-    CatalogVersion next = without(List.of());
-    next.entries.byId.clear();
-    next.entries.byName.clear();
+    CatalogEntries next = CatalogEntries.EMPTY;
     for (Relation kept : Leftovers.mended(relations())) {
       Entry entry = entry(kept.id());
-      next.put(
-          kept.origin().equals(entry.relation().origin())
-              ? new Entry(kept, entry.versions())
-              : new Entry(kept, QueryVersions.first(kept, firstVersion(kept.id()))));
+      next =
+          next.with(
+              kept.origin().equals(entry.relation().origin())
+                  ? new Entry(kept, entry.versions())
+                  : new Entry(kept, QueryVersions.first(kept, firstVersion(kept.id()))));
     }
-    return next;
+    return with(next);
   }
 
   void write(WireWriter out) {
@@ -334,7 +297,7 @@ public final class CatalogVersion implements Catalog {
   static CatalogVersion read(WireReader in, Level level, Numbering numbering) {
     CatalogVersion catalog =
         new CatalogVersion(
-            new Entries(Map.of(), Map.of()),
+            CatalogEntries.EMPTY,
             in.readInt(),
             TableDates.read(in),
             Access.read(in),
@@ -351,9 +314,13 @@ public final class CatalogVersion implements Catalog {
     if (level.isAtLeast(Level.V9)) {
       catalog = catalog.with(Signatures.read(in));
     }
-    in.readList(from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))
-        .forEach(catalog::put);
-    return catalog;
+    CatalogEntries all = CatalogEntries.EMPTY;
+    for (Entry entry :
+        in.readList(
+            from -> new Entry(DefinitionCodec.readRelation(from), QueryVersions.read(from)))) {
+      all = all.with(entry);
+    }
+    return catalog.with(all);
   }
 
   /** This catalog, in which the numbers up to that of a relation are taken. */
@@ -379,15 +346,16 @@ public final class CatalogVersion implements Catalog {
                 ? queryVersions(last.get()).then(numbered, firstVersion)
                 : QueryVersions.first(numbered, firstVersion));
     CatalogVersion next = without(last.stream().toList()).reserving(numbered);
-    next.put(entry);
-    return next.with(tableDates.with(numbered, firstVersion));
+    return next.with(next.entries.with(entry)).with(tableDates.with(numbered, firstVersion));
   }
 
-  /** With relations whose ids and names it does not have. Thousands take only one copy. */
+  /** With relations whose ids and names it does not have. */
   CatalogVersion withNew(List<Relation> numbered, long firstVersion) {
     CatalogVersion next = without(List.of());
     for (Relation relation : numbered) {
-      next.put(new Entry(relation, QueryVersions.first(relation, firstVersion)));
+      next =
+          next.with(
+              next.entries.with(new Entry(relation, QueryVersions.first(relation, firstVersion))));
       next = next.reserving(relation).with(next.tableDates.with(relation, firstVersion));
     }
     return next;
@@ -395,19 +363,19 @@ public final class CatalogVersion implements Catalog {
 
   /** With a table as it is from {@code version} on. It keeps its place, and its id. */
   CatalogVersion altered(Relation.Table table, long version) {
-    CatalogVersion next = without(List.of());
-    next.entries.byId.put(table.id(), new Entry(table, queryVersions(table)));
-    next.entries.byName.remove(require(table.id()).name());
-    next.entries.byName.put(table.name(), table);
-    return next.with(tableDates.with(table, version).alteredAt(version));
+    return with(entries
+            .withoutName(require(table.id()).name())
+            .with(new Entry(table, queryVersions(table))))
+        .with(tableDates.with(table, version).alteredAt(version));
   }
 
   /** With all its relations as a migration of one has left them, under the same ids. */
   CatalogVersion migrated(Relation old, List<Relation> relations, long version) {
-    CatalogVersion next = without(List.of());
-    next.entries.byName.remove(old.name());
-    relations.forEach(relation -> next.put(new Entry(relation, queryVersions(relation))));
-    return next.with(tableDates.with(migrations().after(old, this)).alteredAt(version));
+    CatalogEntries next = entries.withoutName(old.name());
+    for (Relation relation : relations) {
+      next = next.with(new Entry(relation, queryVersions(relation)));
+    }
+    return with(next).with(tableDates.with(migrations().after(old, this)).alteredAt(version));
   }
 
   /** See {@link TableDates#remembering}. */
@@ -520,15 +488,15 @@ public final class CatalogVersion implements Catalog {
 
   /** With a relation, and the query versions that an earlier catalog had for it. */
   CatalogVersion withEntryOf(CatalogVersion earlier, Relation relation) {
-    CatalogVersion next = without(List.of());
-    next.put(new Entry(relation, earlier.queryVersions(relation)));
-    return next;
+    return with(entries.with(new Entry(relation, earlier.queryVersions(relation))));
   }
 
   /** Without the rights and the holders of names that are gone. */
-  CatalogVersion keepingNames(Predicate<String> exists) {
+  CatalogVersion keepingNames(Predicate<String> isBeingBuilt) {
+    Predicate<String> exists = name -> find(name).isPresent() || isBeingBuilt.test(name);
     List<String> gone = uncommitted.names().keySet().stream().filter(exists.negate()).toList();
-    return (gone.isEmpty() ? this : releasing(gone)).with(access.keeping(exists));
+    return (gone.isEmpty() ? this : releasing(gone))
+        .with(access.keeping(exists, entries.namesOnlyIn(access)));
   }
 
   /** The relations of a draft or of a prepared commit have numbers of their own. */
@@ -571,32 +539,19 @@ public final class CatalogVersion implements Catalog {
         entries, lastNumber, dates, access, connectors, level, numbering, uncommitted);
   }
 
-  CatalogVersion without(Collection<Relation> dropped) {
-    CatalogVersion next =
-        new CatalogVersion(
-            new Entries(entries.byId, entries.byName),
-            lastNumber,
-            tableDates,
-            access,
-            connectors,
-            level,
-            numbering,
-            uncommitted);
-    TableDates dates = tableDates;
-    for (Relation relation : dropped) {
-      next.entries.byId.remove(relation.id());
-      next.entries.byId.remove(relation.origin());
-      next.entries.byName.remove(relation.name());
-      dates = dates.without(relation);
-    }
-    return next.with(dates);
+  private CatalogVersion with(CatalogEntries others) {
+    return new CatalogVersion(
+        others, lastNumber, tableDates, access, connectors, level, numbering, uncommitted);
   }
 
-  /** Only on a catalog that nobody else has yet. */
-  private void put(Entry entry) {
-    entries.byId.put(entry.relation().id(), entry);
-    entries.byId.put(entry.relation().origin(), entry);
-    entries.byName.put(entry.relation().name(), entry.relation());
+  CatalogVersion without(Collection<Relation> dropped) {
+    CatalogEntries left = entries;
+    TableDates dates = tableDates;
+    for (Relation relation : dropped) {
+      left = left.without(relation);
+      dates = dates.without(relation);
+    }
+    return with(left).with(dates);
   }
 
   private Optional<Relation> lookUp(RelationId id) {
@@ -604,7 +559,7 @@ public final class CatalogVersion implements Catalog {
   }
 
   private @Nullable Entry entryOrNull(RelationId id) {
-    return HiddenTables.has(id) ? HIDDEN.get(id) : entries.byId.get(id);
+    return HiddenTables.has(id) ? HIDDEN.get(id) : entries.find(id);
   }
 
   private Entry entry(RelationId id) {
@@ -617,10 +572,11 @@ public final class CatalogVersion implements Catalog {
 
   /** The error for a reader of a relation that has been replaced or dropped. */
   public SqlException whyGone(RelationId id) {
-    return entries.byId.values().stream()
-        .filter(entry -> entry.versions().entries().stream().anyMatch(past -> past.id().equals(id)))
+    return relations().stream()
+        .filter(
+            live -> queryVersions(live).entries().stream().anyMatch(past -> past.id().equals(id)))
         .findFirst()
-        .map(entry -> Violations.replaced(entry.relation().name()))
+        .map(live -> Violations.replaced(live.name()))
         .orElseGet(Violations::dropped);
   }
 }

@@ -7,19 +7,14 @@ import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Definition;
 import dev.dunlin.plan.Level;
-import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out what a DROP removes. */
@@ -51,21 +46,15 @@ public final class Drops {
       }
       doomed.put(relation.id(), relation);
     }
+    // Before level 8, a plain view that had lost an input failed every DROP.
+    List<Relation> others =
+        catalog.level().isAtLeast(Level.V8)
+            ? catalog.possibleReaders(doomed.values())
+            : catalog.relations();
     // A plain view may be older than what it reads, so go on until a pass finds nothing.
     for (int count = 0; count < doomed.size(); ) {
       count = doomed.size();
-      Set<String> names =
-          doomed.values().stream()
-              .map(Relation::name)
-              .collect(Collectors.toCollection(HashSet::new));
-      for (Relation relation : catalog.relations()) {
-        if (relation instanceof Relation.View view
-            && !Readers.namesAny(view, names)
-            && Collections.disjoint(doomed.keySet(), view.plainViews())
-            && Collections.disjoint(doomed.keySet(), catalog.scannedBy(view))) {
-          // That is nearly every view, and quicker to find than its inputs.
-          continue;
-        }
+      for (Relation relation : others) {
         Optional<RelationId> needed =
             inputs(relation, catalog).stream().filter(doomed::containsKey).findFirst();
         if (needed.isPresent() && !doomed.containsKey(relation.id())) {
@@ -79,7 +68,6 @@ public final class Drops {
                 relation.kind().words() + " " + relation.name());
           }
           doomed.put(relation.id(), relation);
-          names.add(relation.name());
         }
       }
     }

@@ -28,7 +28,8 @@ public record EpochCatalog(
     SavedCatalog.OldWrites restored,
     PartialVersions partialVersions,
     VersionClock clock,
-    Horizons horizons) {
+    Horizons horizons,
+    ShareWaits shareWaits) {
   /** Whether an epoch takes no write. The rules of the epoch before are enough to tell. */
   public boolean isSetAside(long epoch) {
     return catalog.tableDates().isForExpiry(epoch) || clock.isForTime(epoch);
@@ -37,6 +38,16 @@ public record EpochCatalog(
   /** The writes of formats 4 and 5 are all in the epochs before this one. */
   public long endOfOldWrites() {
     return catalog.level().isAtLeast(Level.V6) ? upgraded : Long.MAX_VALUE;
+  }
+
+  /** Those of the catalog, in its order. */
+  public List<Relation.View> suspendedViews() {
+    return plan.suspendedViews().stream()
+        .flatMap(id -> catalog.find(id).stream())
+        .sorted(catalog.inOrder())
+        .filter(Relation.View.class::isInstance)
+        .map(Relation.View.class::cast)
+        .toList();
   }
 
   /** Those that are live or building, and not suspended. */

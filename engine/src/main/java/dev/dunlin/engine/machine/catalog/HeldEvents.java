@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a catalog state machine says until it may be heard: while it is built on another
- * thread, or while an epoch may yet fail.
+ * Keeps what a catalog state machine says until it may be heard: while it works on another thread,
+ * or while an epoch may yet fail.
  */
 final class HeldEvents implements CatalogStateMachine.Listener {
   private final List<Consumer<CatalogStateMachine.Listener>> held = new ArrayList<>();
@@ -18,6 +18,10 @@ final class HeldEvents implements CatalogStateMachine.Listener {
   void release(CatalogStateMachine.Listener to) {
     listener = to;
     passTo(to);
+  }
+
+  void hold() {
+    listener = null;
   }
 
   /** Passes on what it holds, and holds what comes later. */

@@ -7,6 +7,7 @@ import dev.dunlin.core.WireWriter;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.expr.TimeBounds;
 import dev.dunlin.expr.value.Timestamps;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.Level;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
@@ -107,11 +108,11 @@ public record VersionClock(long micros, long since, Set<RelationId> readers, Lis
 
   /** The catalog has changed, from this epoch on. A view's plan never changes under its id. */
   VersionClock after(CatalogVersion before, CatalogVersion catalog, long epoch) {
-    Set<RelationId> next = new HashSet<>();
-    for (Relation relation : catalog.relations()) {
-      if (before.find(relation.id()).isPresent()
-          ? readers.contains(relation.id())
-          : isReadBy(relation)) {
+    CatalogChange change = catalog.changeSince(before);
+    Set<RelationId> next = new HashSet<>(readers);
+    next.removeIf(id -> catalog.find(id).isEmpty());
+    for (Relation relation : change.come()) {
+      if (before.find(relation.id()).isEmpty() && isReadBy(relation)) {
         next.add(relation.id());
       }
     }

@@ -22,6 +22,7 @@ import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.UnmaskedRead;
 import dev.dunlin.plan.ViewFix;
 import dev.dunlin.plan.Violations;
+import dev.dunlin.plan.access.OpenedRelations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,9 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   /** Whether this epoch's notices have suspended views for a large correction, as in format 5. */
   private boolean isRebuildDue;
+
+  /** No live view of this catalog runs without a mask that it needs. */
+  private CatalogVersion masksChecked = CatalogVersion.EMPTY;
 
   ViewChanges(Planner planner, CatalogStateMachine.Listener listener) {
     this.planner = planner;
@@ -228,6 +232,9 @@ final class ViewChanges implements CatalogEdit.Builds {
       case BuildOrder.SuspendView one ->
           planner.suspendView(
               one.view(), new Suspension(one.cause().reason, version - 1, version, false));
+      case BuildOrder.OverShare over ->
+          planner.suspendView(
+              over.view(), new Suspension(Suspension.OVER_SHARE, version - 1, version, false));
       case BuildOrder.Rebuild _,
           BuildOrder.Rebind _,
           BuildOrder.Retry _,
@@ -388,17 +395,26 @@ final class ViewChanges implements CatalogEdit.Builds {
 
   /** Stops the views whose plans rest on a right that is gone. They are bound again. */
   void stopUnmasked(CatalogVersion catalog, long version) {
-    stopAll(view -> UnmaskedRead.lacksMask(view, catalog), Suspension.REVOKE, catalog, version);
+    List<Relation> touched =
+        OpenedRelations.touched(masksChecked, catalog).stream()
+            .flatMap(name -> catalog.find(name).stream())
+            .sorted(catalog.inOrder())
+            .toList();
+    masksChecked = catalog;
+    stopAll(view -> UnmaskedRead.lacksMask(view, catalog), Suspension.REVOKE, touched, version);
   }
 
   /** The same for those that a bug of an earlier level may have damaged. */
   void stopDamaged(CatalogVersion catalog, long version) {
     stopAll(
-        view -> ViewFix.mayBeWrong(view, catalog.level()), Suspension.UPGRADE, catalog, version);
+        view -> ViewFix.mayBeWrong(view, catalog.level()),
+        Suspension.UPGRADE,
+        catalog.relations(),
+        version);
   }
 
   private void stopAll(
-      Predicate<Relation.View> isMeant, String reason, CatalogVersion catalog, long version) {
+      Predicate<Relation.View> isMeant, String reason, List<Relation> suspects, long version) {
     Predicate<Relation.View> mustStop =
         isMeant.and(view -> planner.suspension(view.id()).isEmpty());
     new LinkedHashMap<>(byTicket)
@@ -408,7 +424,7 @@ final class ViewChanges implements CatalogEdit.Builds {
             abandon(ticket, Violations.replaced(change.name()));
           }
         });
-    for (Relation relation : catalog.relations()) {
+    for (Relation relation : suspects) {
       if (relation instanceof Relation.View view && mustStop.test(view)) {
         planner.suspendView(view.id(), new Suspension(reason, version - 1, version, false));
       }

@@ -1,6 +1,8 @@
 package dev.dunlin.engine.machine.catalog;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.plan.CatalogChange;
 import dev.dunlin.plan.GroupWindow;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.WindowFinder;
@@ -9,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps track of each table's {@link ShortWindows}. Views count while they are built or suspended
@@ -17,43 +21,60 @@ import java.util.stream.Collectors;
  */
 final class ViewWindows {
   /** For each view, the windows of each of its groupings. A view's id fixes its query. */
-  private Map<RelationId, List<List<GroupWindow>>> byView = Map.of();
+  private final Map<RelationId, List<List<GroupWindow>>> byView = new HashMap<>();
+
+  /** How many groupings have just these windows. Thousands of views have few that differ. */
+  private final Map<List<GroupWindow>, Integer> counts = new HashMap<>();
 
   private CatalogVersion searched = CatalogVersion.EMPTY;
-  private List<RelationId> searchedBuilds = List.of();
+  private Map<RelationId, Relation.View> searchedBuilds = Map.of();
   private Map<RelationId, ShortWindows> byTable = Map.of();
 
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   Map<RelationId, ShortWindows> in(CatalogVersion catalog, List<ViewChange> building) {
-    List<RelationId> builds = building.stream().map(ViewChange::id).toList();
-    if (catalog != searched || !builds.equals(searchedBuilds)) {
-      searched = catalog;
-      searchedBuilds = builds;
-      Map<RelationId, ShortWindows> found =
-          catalog.tableDates().hasRetention() ? search(catalog, building) : Map.of();
+    boolean isNeeded = catalog.tableDates().hasRetention();
+    CatalogVersion next = isNeeded ? catalog : CatalogVersion.EMPTY;
+    Map<RelationId, Relation.View> builds = new HashMap<>();
+    if (isNeeded) {
+      building.forEach(change -> change.views().forEach(view -> builds.put(view.id(), view)));
+    }
+    if (next != searched || !builds.keySet().equals(searchedBuilds.keySet())) {
+      follow(next, builds);
+      Map<RelationId, ShortWindows> found = shortWindows(GroupWindow.Retentions.in(next));
       byTable = found.equals(byTable) ? byTable : found;
     }
     return byTable;
   }
 
-  private Map<RelationId, ShortWindows> search(CatalogVersion catalog, List<ViewChange> building) {
-    Map<RelationId, Relation> relations = new HashMap<>();
-    catalog.relations().forEach(relation -> relations.put(relation.id(), relation));
-    building.forEach(change -> change.views().forEach(view -> relations.put(view.id(), view)));
-    WindowFinder finder = new WindowFinder(id -> Optional.ofNullable(relations.get(id)));
-    Map<RelationId, List<List<GroupWindow>>> known = new HashMap<>();
-    for (Relation relation : relations.values()) {
-      if (relation instanceof Relation.View view) {
-        known.put(
-            view.id(),
-            Objects.requireNonNullElseGet(byView.get(view.id()), () -> finder.windowsIn(view)));
+  private void follow(CatalogVersion catalog, Map<RelationId, Relation.View> builds) {
+    Function<RelationId, Optional<Relation>> find =
+        id -> Optional.<Relation>ofNullable(builds.get(id)).or(() -> catalog.find(id));
+    CatalogChange change = catalog.changeSince(searched);
+    for (Relation old :
+        Lists.<Relation>concat(change.gone(), List.copyOf(searchedBuilds.values()))) {
+      if (find.apply(old.id()).isEmpty()) {
+        count(byView.remove(old.id()), -1);
       }
     }
-    byView = known;
+    WindowFinder finder = new WindowFinder(find);
+    for (Relation relation : Lists.<Relation>concat(List.copyOf(builds.values()), change.come())) {
+      if (relation instanceof Relation.View view && !byView.containsKey(view.id())) {
+        count(byView.computeIfAbsent(view.id(), _ -> finder.windowsIn(view)), 1);
+      }
+    }
+    searched = catalog;
+    searchedBuilds = builds;
+  }
 
-    GroupWindow.Retentions retentions = GroupWindow.Retentions.in(catalog);
-    return known.values().stream()
-        .flatMap(List::stream)
+  private void count(@Nullable List<List<GroupWindow>> groupings, int more) {
+    for (List<GroupWindow> windows :
+        Objects.requireNonNullElse(groupings, List.<List<GroupWindow>>of())) {
+      counts.merge(windows, more, (old, _) -> old + more == 0 ? null : old + more);
+    }
+  }
+
+  private Map<RelationId, ShortWindows> shortWindows(GroupWindow.Retentions retentions) {
+    return counts.keySet().stream()
         .flatMap(windows -> GroupWindow.leavingWhole(windows, retentions).stream())
         .collect(
             Collectors.groupingBy(

@@ -36,6 +36,7 @@ public sealed interface BuildOrder {
   byte KEEP_ROWS = 37;
   byte REFUSE = 70;
   byte MOVE_FEEDS = 92;
+  byte OVER_SHARE = 93;
 
   /** A table has too many rows for a new view to take in one epoch. */
   record Large(RelationId table) implements BuildOrder {}
@@ -103,6 +104,9 @@ public sealed interface BuildOrder {
   /** Suspends one view, whose operator goes on for others. */
   record SuspendView(RelationId view, Cause cause) implements BuildOrder {}
 
+  /** The same for a view that is over its share, at a time of day from which it has to wait. */
+  record OverShare(RelationId view, long atMillis) implements BuildOrder {}
+
   /** Builds again those of these views that are suspended, and the views over them. */
   record Rebuild(List<RelationId> views) implements BuildOrder {}
 
@@ -168,8 +172,7 @@ public sealed interface BuildOrder {
     FAILED_PLANNING("its planning has met an internal error. See the nodes' logs", false),
     /** Only logs of format 8 have it. */
     FUTURE_TIME(Suspension.FUTURE_TIME, false),
-    TIME_AHEAD(Suspension.TIME_AHEAD, false),
-    OVER_SHARE(Suspension.OVER_SHARE, false);
+    TIME_AHEAD(Suspension.TIME_AHEAD, false);
 
     public final String reason;
     public final boolean keepsRows;
@@ -218,6 +221,8 @@ public sealed interface BuildOrder {
       case Retry retry -> out.writeByte(RETRY).writeInt(retry.view().number());
       case GiveUp end ->
           out.writeByte(GIVE_UP).writeInt(end.view().number()).writeEnum(end.cause());
+      case OverShare over ->
+          out.writeByte(OVER_SHARE).writeInt(over.view().number()).writeLong(over.atMillis());
       case SuspendView one ->
           out.writeByte(SUSPEND_VIEW).writeInt(one.view().number()).writeEnum(one.cause());
       case Suspend suspend ->
@@ -250,6 +255,7 @@ public sealed interface BuildOrder {
           new Refuse(RelationId.read(in), in.readString(), in.readString(), in.readString());
       case RETRY -> new Retry(new RelationId(in.readInt()));
       case GIVE_UP -> new GiveUp(new RelationId(in.readInt()), in.readEnum(Cause.class));
+      case OVER_SHARE -> new OverShare(RelationId.read(in), in.readLong());
       case SUSPEND_VIEW -> new SuspendView(new RelationId(in.readInt()), in.readEnum(Cause.class));
       case SUSPEND -> new Suspend(in.readInt(), in.readLong(), in.readEnum(Cause.class));
       default -> throw new MalformedException("unknown order for builds " + tag);

@@ -507,6 +507,15 @@ public sealed interface Command {
     };
   }
 
+  /** Whether a control record is small, and yet may have every view encoded or planned. */
+  static boolean takesWholeCatalog(byte[] encoded) {
+    return switch (encoded[0]) {
+      case RECAP, UPGRADE -> true;
+      case BUILD -> encoded[1] == BuildOrder.REBUILD;
+      default -> false;
+    };
+  }
+
   static boolean isRoutedWrites(byte[] encoded) {
     return encoded[0] == ROUTED_WRITES;
   }

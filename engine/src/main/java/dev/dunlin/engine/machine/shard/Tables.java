@@ -446,7 +446,7 @@ final class Tables {
   @SuppressWarnings("ReferenceEquality") // A catalog is the same object until it changes.
   void follow(CatalogVersion catalog) {
     if (catalog != followed) {
-      if (catalog.relations().stream()
+      if (catalog.changeSince(followed).come().stream()
           .anyMatch(each -> each.queryVersion() > 1 && followed.find(each.id()).isEmpty())) {
         // Subscribers may ask much later whether a rebuilt view has missed a write.
         tables.values().forEach(table -> table.written.keepGap());

@@ -741,12 +741,15 @@ public final class Epochs {
   private void takeBarriers() {
     while (!earlyBarriers.isEmpty() && earlyBarriers.firstKey() <= catalogHistory.current()) {
       long epoch = earlyBarriers.firstKey();
-      Barrier barrier = earlyBarriers.pollFirstEntry().getValue();
+      Barrier barrier = earlyBarriers.firstEntry().getValue();
       // A spare's host may have passed the control records on already.
       if (epoch == catalogHistory.current()) {
         catalogHistory.checkShared(epoch, barrier::favors);
-        localShards.closeEpoch(barrier.notices());
+        if (!localShards.tryCloseEpoch(barrier.notices())) {
+          return;
+        }
       }
+      earlyBarriers.remove(epoch);
       if (epoch == catalogHistory.current() - 1 && epoch > lastBarrier) {
         lastBarrier = epoch;
         standInCount = barrier.standInCount();

@@ -199,10 +199,9 @@ final class HorizonSteps {
   private boolean knowsAllWindows() {
     EpochCatalog now = catalogHistory.epochCatalog();
     return now.catalog().level().isAtLeast(Level.V8)
-        && now.catalog().relations().stream()
-            .noneMatch(relation ->
-                relation instanceof Relation.View view
-                    && view.planVersion() < Relation.View.FIRST_KEPT_PLAN_VERSION
+        && now.suspendedViews().stream()
+            .noneMatch(view ->
+                view.planVersion() < Relation.View.FIRST_KEPT_PLAN_VERSION
                     && now.plan().suspension(view.id()).filter(Suspension::isPassing).isPresent()
                     && now.building().stream().noneMatch(change -> change.replaces(view.id())));
   }

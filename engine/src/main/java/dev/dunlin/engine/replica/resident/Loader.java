@@ -7,10 +7,8 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.segment.SegmentManifest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +31,10 @@ final class Loader {
   private static final long TURN_MILLIS_MAX = 2_000;
 
   private final CatalogHistory catalogHistory;
-  private final Executor planning;
+  private final Planning planning;
   private final Archive archive;
   private final Loop eventLoop;
   private final Listener listener;
-
-  /** What waits for the catalog history that is being prepared. Empty if none is. */
-  private final List<Runnable> afterPreparing = new ArrayList<>();
 
   /** The local shard whose control records are being read, and since when. */
   private @Nullable LocalShard reading;
@@ -48,7 +43,7 @@ final class Loader {
 
   Loader(
       CatalogHistory catalogHistory,
-      Executor planning,
+      Planning planning,
       Archive archive,
       Loop eventLoop,
       Listener listener) {
@@ -102,7 +97,7 @@ final class Loader {
    */
   private void loadNotices(LocalShard localShard, long cut) {
     localShard.loading = true;
-    if (!afterPreparing.isEmpty()
+    if (planning.isBusy()
         || (reading != null
             && !reading.abandoned
             && eventLoop.nowMillis() - readingSinceMillis < TURN_MILLIS_MAX)) {
@@ -128,38 +123,16 @@ final class Loader {
             () -> listener.overtaken(localShard)));
   }
 
-  /**
-   * A node that has just started follows others' logs already, so its event loop must not stall.
-   */
   private void catchUp(LocalShard localShard, SortedMap<Long, List<Batch>> notices, long cut) {
     reading = null;
-    Runnable finish =
+    planning.catchUp(
+        notices,
+        cut,
         () -> {
           if (!localShard.abandoned) {
-            planning.execute(() -> catalogHistory.catchUp(notices, cut));
             goOn(localShard);
           }
-        };
-    if (!catalogHistory.isBlank()) {
-      finish.run();
-      return;
-    }
-    afterPreparing.add(finish);
-    if (afterPreparing.size() == 1) {
-      localShard.thread.execute(() ->
-          planning.execute(() -> {
-            Runnable takeOver = catalogHistory.prepareCatchUp(notices, cut);
-            eventLoop.execute(() -> {
-              // The roster that abandoned it may have begun another history.
-              if (!localShard.abandoned) {
-                takeOver.run();
-              }
-              List<Runnable> waited = List.copyOf(afterPreparing);
-              afterPreparing.clear();
-              waited.forEach(Runnable::run);
-            });
-          }));
-    }
+        });
   }
 
   private void open(LocalShard localShard, long cut, EpochCatalog epochCatalog) {

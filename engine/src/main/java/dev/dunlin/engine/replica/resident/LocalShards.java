@@ -9,7 +9,6 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.dataflow.legacy.Format4Stages;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
@@ -38,7 +37,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,8 +80,7 @@ public final class LocalShards {
   }
 
   private final CatalogHistory catalogHistory;
-  private volatile boolean cameFromFormat4;
-  private final AtomicInteger planningCount = new AtomicInteger();
+  private final Planning planning;
   private final Lifetimes lifetimes;
   private final Archive archive;
   private final Loop eventLoop;
@@ -107,6 +104,7 @@ public final class LocalShards {
   private @Nullable Listener listener;
   private @Nullable Tap tap;
   private Runnable shadowsCanGoOn = () -> {};
+  private final Runnable wake = this::wake;
   private int history;
   private boolean hasSpares;
   private int evenShare = 1;
@@ -128,7 +126,8 @@ public final class LocalShards {
     this.eventLoop = eventLoop;
     this.threads = threads;
     waveReplies = new WaveReplies(eventLoop);
-    loader = new Loader(catalogHistory, this::plan, archive, eventLoop, new FromLoader());
+    planning = new Planning(catalogHistory, eventLoop, this::idlestThread);
+    loader = new Loader(catalogHistory, planning, archive, eventLoop, new FromLoader());
     warm = new WarmStandbys(loader, eventLoop, this::newLocalShard);
   }
 
@@ -141,12 +140,29 @@ public final class LocalShards {
     shadowsCanGoOn = canGoOn;
   }
 
-  /** Every shard has closed the current epoch, with these control records. */
-  public void closeEpoch(List<Bytes> notices) {
+  /**
+   * Every shard has closed the current epoch, with these control records. See {@link
+   * Planning#tryClose}.
+   */
+  public boolean tryCloseEpoch(List<Bytes> notices, Runnable retry) {
     Step barrier = new Step.Barrier(catalogHistory.current(), notices);
-    plan(() -> catalogHistory.close(notices));
-    owned.forEach(localShard -> requireNonNull(tap).took(localShard, barrier));
-    shadowsCanGoOn.run();
+    return planning.tryClose(
+        notices,
+        () -> {
+          owned.forEach(localShard -> requireNonNull(tap).took(localShard, barrier));
+          shadowsCanGoOn.run();
+        },
+        retry);
+  }
+
+  /** The same for the one who runs the shards, whose next turn then comes by itself. */
+  public boolean tryCloseEpoch(List<Bytes> notices) {
+    return tryCloseEpoch(notices, wake);
+  }
+
+  /** The same for the shards that it runs for others, if it owns none. */
+  public boolean tryCloseEpochOfCopies(List<Bytes> notices) {
+    return planning.tryClose(notices, () -> {}, wake);
   }
 
   /** Whether a migration replica of an owned shard waits for the next completed checkpoint. */
@@ -154,19 +170,8 @@ public final class LocalShards {
     return requireNonNull(tap).awaitsCutAfter(catalogHistory.safeCut());
   }
 
-  /** Runs a step in which the catalog history applies control records, on the caller's thread. */
-  public void plan(Runnable applying) {
-    planningCount.incrementAndGet();
-    try {
-      Format4Stages.keepIf(cameFromFormat4, applying);
-    } finally {
-      planningCount.decrementAndGet();
-    }
-  }
-
-  /** Whether such a step is under way. Any thread may ask. */
-  public boolean isPlanning() {
-    return planningCount.get() > 0;
+  public Planning planning() {
+    return planning;
   }
 
   /** An owned shard has been given a piece whose gateway waits for the outcome. */
@@ -350,10 +355,11 @@ public final class LocalShards {
   private long enter(Histories histories) {
     long sharedEpoch = histories.sharedWith(history);
     if (history != histories.current()) {
+      planning.settle();
       warm.keep(List.of());
     }
     history = histories.current();
-    cameFromFormat4 = histories.lastOfFormat4() > 0;
+    planning.setCameFromFormat4(histories.lastOfFormat4() > 0);
     // Shards can be loaded again, but the catalog and what clients were sent cannot be taken back.
     check(
         catalogHistory.current() - 1 <= sharedEpoch,
@@ -508,7 +514,7 @@ public final class LocalShards {
 
   /** A shard with no state yet, on the worker with the least to do. */
   private LocalShard newLocalShard(Shard shard) {
-    WorkerThread thread = Collections.min(threads, Comparator.comparingDouble(this::loadOf));
+    WorkerThread thread = idlestThread();
     ToEventLoop toEventLoop = new ToEventLoop();
     toEventLoop.resident =
         new LocalShard(
@@ -523,6 +529,17 @@ public final class LocalShards {
                 new FromWorker()),
             requireNonNull(tap));
     return toEventLoop.resident;
+  }
+
+  private WorkerThread idlestThread() {
+    return Collections.min(threads, Comparator.comparingDouble(this::loadOf));
+  }
+
+  private void wake() {
+    shadowsCanGoOn.run();
+    if (listener != null) {
+      listener.queueTurn();
+    }
   }
 
   private double loadOf(Executor thread) {
@@ -554,10 +571,7 @@ public final class LocalShards {
   private final class FromLoader implements Loader.Listener {
     @Override
     public void loaded(LocalShard localShard) {
-      shadowsCanGoOn.run();
-      if (listener != null) {
-        listener.queueTurn();
-      }
+      wake();
     }
 
     @Override

@@ -77,9 +77,9 @@ final class MirroredSteps implements StepSource {
     }
     CatalogHistory catalogHistory = localShards.catalogHistory();
     NavigableMap<Long, List<Bytes>> barriers = stream.barriers();
-    while (localShards.owned().isEmpty() && barriers.containsKey(catalogHistory.current())) {
-      List<Bytes> notices = barriers.remove(catalogHistory.current());
-      localShards.plan(() -> catalogHistory.close(notices));
+    for (boolean goesOn = localShards.owned().isEmpty(); goesOn; ) {
+      List<Bytes> notices = barriers.get(catalogHistory.current());
+      goesOn = notices != null && localShards.tryCloseEpochOfCopies(notices);
     }
     barriers.headMap(Math.max(catalogHistory.current(), stream.backlog().droppedThrough())).clear();
     return stream.backlog();

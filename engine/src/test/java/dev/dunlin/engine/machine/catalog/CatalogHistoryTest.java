@@ -123,7 +123,9 @@ class CatalogHistoryTest {
     keep(catalogHistory.save(0, 2));
 
     CatalogHistory host = newLedger();
-    host.prepareCatchUp(saved, 2).run();
+    CatalogHistory draft = host.draft();
+    draft.catchUp(saved, 2);
+    host.takeOver(draft);
     guest.close(host.barrierOf(2).orElseThrow());
 
     assertThat(guest.save(0, 2)).isEqualTo(catalogHistory.save(0, 2));

@@ -12,6 +12,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
+import dev.dunlin.engine.machine.catalog.ShareWaits;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Outcome;
@@ -114,7 +115,8 @@ class WeighingTest {
         SavedCatalog.OldWrites.NONE,
         epochCatalog.partialVersions(),
         epochCatalog.clock(),
-        epochCatalog.horizons());
+        epochCatalog.horizons(),
+        ShareWaits.NONE);
   }
 
   @Test

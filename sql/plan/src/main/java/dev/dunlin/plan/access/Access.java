@@ -1,13 +1,14 @@
 package dev.dunlin.plan.access;
 
+import dev.dunlin.core.HashTrie;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,7 +27,7 @@ public final class Access {
   public static final Access NONE =
       new Access(
           new TreeMap<>(),
-          new TreeMap<>(),
+          new HashTrie<>(),
           0,
           new TreeSet<>(),
           Schemas.NONE,
@@ -141,7 +142,7 @@ public final class Access {
   private final SortedMap<Long, User> users;
 
   /** By name, which a view keeps when it is replaced, and has before it is built. */
-  private final SortedMap<String, Rights> relations;
+  private final HashTrie<String, Rights> relations;
 
   private final long lastId;
 
@@ -154,7 +155,7 @@ public final class Access {
 
   private Access(
       SortedMap<Long, User> users,
-      SortedMap<String, Rights> relations,
+      HashTrie<String, Rights> relations,
       long lastId,
       SortedSet<String> droppedNames,
       Schemas schemas,
@@ -256,7 +257,12 @@ public final class Access {
 
   /** Without the rights on relations that are gone. */
   public Access keeping(Predicate<String> exists) {
-    List<String> gone = relations.keySet().stream().filter(exists.negate()).toList();
+    return keeping(exists, relations.keySet());
+  }
+
+  /** The same, if no relation with rights is gone but some of the {@code suspects}. */
+  public Access keeping(Predicate<String> exists, Collection<String> suspects) {
+    List<String> gone = suspects.stream().filter(exists.negate()).toList();
     Comments left = comments.keeping(exists);
     Policies kept = policies.keeping(exists);
     return gone.isEmpty() && left.equals(comments) && kept.equals(policies)
@@ -266,44 +272,31 @@ public final class Access {
 
   /** The relations that have an owner other than {@link User#ADMIN}, or a grant. */
   public List<String> relationNames() {
-    return List.copyOf(relations.keySet());
+    return relations.keySet().stream().sorted().toList();
   }
 
-  boolean hasRightsOn(String relation) {
+  public boolean hasRightsOn(String relation) {
     return relations.containsKey(relation);
   }
 
   /** The names of the relations whose rights differ. */
-  Set<String> withOtherRightsThanIn(Access other) {
-    Set<String> names = new HashSet<>();
-    Iterator<Map.Entry<String, Rights>> theirs = other.relations.entrySet().iterator();
-    Map.Entry<String, Rights> next = theirs.hasNext() ? theirs.next() : null;
-    // Both are sorted, so one pass finds them with no lookup.
-    for (Map.Entry<String, Rights> own : relations.entrySet()) {
-      boolean isSame = false;
-      while (next != null && next.getKey().compareTo(own.getKey()) <= 0) {
-        isSame = next.equals(own);
-        if (!isSame) {
-          names.add(next.getKey());
-        }
-        next = theirs.hasNext() ? theirs.next() : null;
-      }
-      if (!isSame) {
-        names.add(own.getKey());
-      }
-    }
-    if (next != null) {
-      names.addAll(other.relations.tailMap(next.getKey()).keySet());
-    }
+  public Set<String> withOtherRightsThanIn(Access other) {
+    Set<String> names = relations.changedSince(other.relations);
+    names.removeIf(name -> Objects.equals(relations.get(name), other.relations.get(name)));
     return names;
   }
 
   /** With the position of a change, for each reader and power that it has added. */
   Access dated(Access before, long version) {
-    SortedMap<String, Rights> next = new TreeMap<>(relations);
-    next.replaceAll((name, rights) ->
-        rights.equals(before.rights(name)) ? rights : rights.dated(before.rights(name), version));
-    next.values().removeIf(Rights.NONE::equals);
+    HashTrie<String, Rights> next = relations;
+    for (Map.Entry<String, Rights> own : relations.entrySet()) {
+      Rights was = before.rights(own.getKey());
+      Rights dated =
+          own.getValue().equals(was) ? own.getValue() : own.getValue().dated(was, version);
+      if (dated.equals(Rights.NONE) || !dated.equals(own.getValue())) {
+        next = with(next, own.getKey(), dated);
+      }
+    }
     SortedMap<Long, User> datedUsers = new TreeMap<>(users);
     datedUsers.replaceAll((id, user) -> user.dated(before.user(id).orElse(user), version));
     return new Access(datedUsers, next, lastId, droppedNames, schemas, comments, policies);
@@ -323,8 +316,10 @@ public final class Access {
   }
 
   Access withOpenings(Map<String, Openings> byRelation) {
-    SortedMap<String, Rights> next = new TreeMap<>(relations);
-    byRelation.forEach((name, openings) -> next.put(name, rights(name).with(openings)));
+    HashTrie<String, Rights> next = relations;
+    for (Map.Entry<String, Openings> opened : byRelation.entrySet()) {
+      next = next.with(opened.getKey(), rights(opened.getKey()).with(opened.getValue()));
+    }
     return new Access(users, next, lastId, droppedNames, schemas, comments, policies);
   }
 
@@ -364,12 +359,16 @@ public final class Access {
   }
 
   Access withRights(List<String> names, UnaryOperator<Rights> change) {
-    SortedMap<String, Rights> next = new TreeMap<>(relations);
+    HashTrie<String, Rights> next = relations;
     for (String name : names) {
-      Rights changed = change.apply(rights(name));
-      next.compute(name, (_, _) -> changed.equals(Rights.NONE) ? null : changed);
+      next = with(next, name, change.apply(rights(name)));
     }
     return new Access(users, next, lastId, droppedNames, schemas, comments, policies);
+  }
+
+  private static HashTrie<String, Rights> with(
+      HashTrie<String, Rights> all, String name, Rights rights) {
+    return rights.equals(Rights.NONE) ? all.without(name) : all.with(name, rights);
   }
 
   /**
@@ -398,7 +397,7 @@ public final class Access {
             && users.values().stream().map(User::dates).allMatch(User.Dates::storesNothing);
     out.writeMap(users, Access::writeId, User::write)
         .writeMap(
-            relations,
+            new TreeMap<>(relations),
             (name, to) -> to.writeString(name),
             (rights, to) ->
                 to.writeLong(rights.owner())
@@ -466,7 +465,7 @@ public final class Access {
     }
     return new Access(
         users,
-        relations,
+        HashTrie.copyOf(relations),
         flagged & ~(HAS_SCHEMAS | HAS_OPENINGS | HAS_ROLES),
         droppedNames,
         schemas,

@@ -1,10 +1,10 @@
 package dev.dunlin.plan.access;
 
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.CatalogChange;
-import dev.dunlin.plan.Readers;
 import dev.dunlin.plan.Relation;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * A grant is of no use while the <em>way</em> to its relation is shut: while the user may not use
@@ -54,7 +55,7 @@ public final class OpenedRelations {
     Access access = after.access();
     boolean hasSameUsers = before.access().users().equals(access.users());
     SortedMap<String, Openings> changed = new TreeMap<>();
-    for (String name : hasSameUsers ? touched(before, after) : access.relationNames()) {
+    for (String name : touched(before, after).stream().filter(access::hasRightsOn).toList()) {
       Relation relation = after.find(name).orElse(null);
       if (relation == null) {
         continue;
@@ -86,16 +87,21 @@ public final class OpenedRelations {
     return changed.isEmpty() ? access : access.withOpenings(changed);
   }
 
-  /** Those with rights whose way may differ, if the users are the same. */
-  private static List<String> touched(Catalog before, Catalog after) {
+  /** The names of the relations for which some check of rights may now end otherwise. */
+  public static Set<String> touched(Catalog before, Catalog after) {
     Access access = after.access();
-    if (!before.access().schemas().equals(access.schemas()) || before.level() != after.level()) {
-      return access.relationNames();
+    if (!before.access().users().equals(access.users())
+        || !before.access().schemas().equals(access.schemas())
+        || before.level() != after.level()) {
+      return after.relations().stream().map(Relation::name).collect(Collectors.toSet());
     }
     Set<String> names = access.withOtherRightsThanIn(before.access());
-    CatalogChange change = CatalogChange.between(before, after);
+    CatalogChange change = after.changeSince(before);
     Lists.concat(change.gone(), change.come()).forEach(relation -> names.add(relation.name()));
-    return Readers.withAllNaming(names, after).stream().filter(access::hasRightsOn).toList();
+    List<RelationId> ids =
+        names.stream().flatMap(name -> after.find(name).stream()).map(Relation::id).toList();
+    after.possibleReaders(names, ids).forEach(reader -> names.add(reader.name()));
+    return names;
   }
 
   /** The others need a new grant, which has its own date. */

@@ -1,4 +1,4 @@
-package dev.dunlin.dataflow;
+package dev.dunlin.core;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,32 +8,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable map from numbers that are not negative. A change copies one path and shares the
- * rest, so making a plan's next version, and finding what changed in it, cost only the change.
+ * An immutable map from numbers. A change copies one path and shares the rest, so making the next
+ * version, and finding what changed in it, cost only the change.
  */
 @SuppressWarnings("ReferenceEquality") // What has not changed is the very same object.
-final class IntTrie<V> {
+public final class IntTrie<V> {
   private static final int BITS = 4;
   private static final int WIDTH = 1 << BITS;
   private static final int TOP_SHIFT = Integer.SIZE - BITS;
   private static final @Nullable Object[] NOTHING = new Object[WIDTH];
 
   private final @Nullable Object[] root;
+  private final int size;
 
   /** Told of one key whose value differs. A side that lacks the key is null. */
-  interface Difference<V> {
+  public interface Difference<V> {
     void accept(@Nullable V before, @Nullable V after);
   }
 
-  IntTrie() {
-    this(NOTHING);
+  public IntTrie() {
+    this(NOTHING, 0);
   }
 
-  private IntTrie(@Nullable Object[] root) {
+  private IntTrie(@Nullable Object[] root, int size) {
     this.root = root;
+    this.size = size;
   }
 
-  @Nullable V find(int key) {
+  public @Nullable V find(int key) {
     Object at = root;
     for (int shift = TOP_SHIFT; shift >= 0; shift -= BITS) {
       at = children(at)[(key >>> shift) % WIDTH];
@@ -41,29 +43,35 @@ final class IntTrie<V> {
     return value(at);
   }
 
-  V get(int key) {
+  public V get(int key) {
     return requireNonNull(find(key));
   }
 
-  IntTrie<V> with(int key, V value) {
-    return new IntTrie<>(children(put(root, TOP_SHIFT, key, value)));
+  public IntTrie<V> with(int key, V value) {
+    return new IntTrie<>(
+        children(put(root, TOP_SHIFT, key, value)), find(key) == null ? size + 1 : size);
   }
 
-  IntTrie<V> without(int key) {
-    return new IntTrie<>(children(put(root, TOP_SHIFT, key, null)));
+  public IntTrie<V> without(int key) {
+    return new IntTrie<>(
+        children(put(root, TOP_SHIFT, key, null)), find(key) == null ? size : size - 1);
   }
 
-  boolean isEmpty() {
+  public int size() {
+    return size;
+  }
+
+  public boolean isEmpty() {
     return root == NOTHING;
   }
 
-  /** In the order of their keys. */
-  List<V> values() {
+  /** In the order of their keys, which count as unsigned. */
+  public List<V> values() {
     return notIn(new IntTrie<>());
   }
 
   /** The values of the keys that another version lacks, in the order of their keys. */
-  List<V> notIn(IntTrie<V> other) {
+  public List<V> notIn(IntTrie<V> other) {
     List<V> added = new ArrayList<>();
     compareWith(
         other,
@@ -76,7 +84,7 @@ final class IntTrie<V> {
   }
 
   /** Reports, in order, the keys whose value is not the very object that it is in {@code older}. */
-  void compareWith(IntTrie<V> older, Difference<V> difference) {
+  public void compareWith(IntTrie<V> older, Difference<V> difference) {
     compare(older.root, root, TOP_SHIFT, difference);
   }
 
