@@ -111,7 +111,7 @@ public final class LocalShard {
       Command.Forget forget = (Command.Forget) Command.decodeLogged(command);
 
       worker.writes().forgetOutcomes(forget, epochCatalog);
-    } else {
+    } else if (!Command.isForward(command)) {
       // A notice acts by way of the barrier. But an unknown kind of write would look like one here.
       var _ = Command.decodeLogged(command);
     }
