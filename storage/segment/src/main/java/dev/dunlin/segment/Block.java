@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.BatchCodec;
@@ -112,6 +113,24 @@ final class Block {
 
   long keyHash(int row) {
     return hash(0, shape.key(), row);
+  }
+
+  /** Those of the rows from one up to another. It decodes a lane at a time. */
+  long[] keyHashes(int from, int to) {
+    long[] hashes = new long[to - from];
+    long[] words = new long[to - from];
+    for (int column : shape.key()) {
+      Lane lane = columns[column];
+      if (lane.hasCodes || lane.marks != null) {
+        Arrays.setAll(words, row -> word(column, from + row));
+      } else {
+        lane.copyTo(from, to, words, 0);
+      }
+      for (int row = 0; row < hashes.length; row++) {
+        hashes[row] = Hashing.combine(hashes[row], words[row]);
+      }
+    }
+    return hashes;
   }
 
   /** Extends a hash with some of a row's cells, as {@link Hashing#hash} does. */

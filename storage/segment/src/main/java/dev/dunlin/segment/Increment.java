@@ -46,7 +46,7 @@ public record Increment(long after, long through, Segment segment) {
       LongArrayList hashes = new LongArrayList();
       layoutOf(store)
           .ifPresent(layout ->
-              tree.latestSources(store, layout).readKeyHashes(0, Positions.END, hashes::add));
+              tree.latestSources(store, layout).readKeyHashes(0, Positions.END, hashes));
       return hashes.toArray();
     }
 

@@ -205,8 +205,11 @@ final class KeyFilter {
     long[] words = BloomFilter.FULL;
     long rowsMax = (long) UNEVENNESS_MAX * Math.max(partRows, rowCount / parts.length);
     if (sources.innerRowCount(from, to) <= rowsMax) {
-      LongArrayList probes = new LongArrayList((int) Math.min(rowsMax, rowCount / parts.length));
-      sources.readKeyHashes(from, to, hash -> probes.add(BloomFilter.probeOfKey(hash)));
+      LongArrayList probes = new LongArrayList(partRows);
+      sources.readKeyHashes(from, to, probes);
+      for (int i = 0; i < probes.size(); i++) {
+        probes.buffer[i] = BloomFilter.probeOfKey(probes.buffer[i]);
+      }
       credit -= probes.size();
       words = filterOf(probes);
     }

@@ -1,11 +1,11 @@
 package dev.dunlin.segment;
 
+import com.carrotsearch.hppc.LongArrayList;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** The runs and recent rows that add up to a store at one version, within some times. */
@@ -153,19 +153,15 @@ record Sources(
   }
 
   /**
-   * Gives each key's hash at least once, whether or not its rows have cancelled or are discarded.
+   * Adds each key's hash at least once, whether or not its rows have cancelled or are discarded.
    */
-  void readKeyHashes(long from, long to, LongConsumer out) {
+  void readKeyHashes(long from, long to, LongArrayList out) {
     for (Run run : runs) {
       run.readRange(
           from,
           to,
-          (block, fromRow, toRow) -> {
-            for (int row = fromRow; row < toRow; row++) {
-              out.accept(block.keyHash(row));
-            }
-          });
+          (block, fromRow, toRow) -> out.add(block.keyHashes(fromRow, toRow)));
     }
-    recents.forEach(recent -> recent.readKeyHashes(from, to, out));
+    recents.forEach(recent -> recent.readKeyHashes(from, to, out::add));
   }
 }
