@@ -1,6 +1,5 @@
 package dev.dunlin.segment;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.BatchCodec;
@@ -9,6 +8,7 @@ import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.PackedLongs;
 import dev.dunlin.core.WireReader;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;

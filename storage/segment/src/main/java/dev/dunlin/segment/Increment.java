@@ -45,8 +45,8 @@ public record Increment(long after, long through, Segment segment) {
     long[] keyHashes(long store) {
       LongArrayList hashes = new LongArrayList();
       layoutOf(store)
-          .ifPresent(layout ->
-              tree.latestSources(store, layout).readKeyHashes(0, Positions.END, hashes));
+          .ifPresent(
+              layout -> tree.latestSources(store, layout).readKeyHashes(0, Positions.END, hashes));
       return hashes.toArray();
     }
 

@@ -157,10 +157,7 @@ record Sources(
    */
   void readKeyHashes(long from, long to, LongArrayList out) {
     for (Run run : runs) {
-      run.readRange(
-          from,
-          to,
-          (block, fromRow, toRow) -> out.add(block.keyHashes(fromRow, toRow)));
+      run.readRange(from, to, (block, fromRow, toRow) -> out.add(block.keyHashes(fromRow, toRow)));
     }
     recents.forEach(recent -> recent.readKeyHashes(from, to, out::add));
   }

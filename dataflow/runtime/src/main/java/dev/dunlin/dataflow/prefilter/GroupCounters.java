@@ -45,7 +45,9 @@ final class GroupCounters {
   private final KeyTable cells;
   private final Regions regions = new Regions();
 
-  /** The cell's number that has its region. The next has its usual row above its count of groups. */
+  /**
+   * The cell's number that has its region. The next has its usual row above its count of groups.
+   */
   private final int firstNumber;
 
   private final GroupBound.Total[] sorts;
@@ -123,7 +125,9 @@ final class GroupCounters {
     return (int) (cells.number(cell, firstNumber + 1) >> Integer.SIZE);
   }
 
-  /** Reads a cell's counters, so that many cells' cache misses overlap. The result means nothing. */
+  /**
+   * Reads a cell's counters, so that many cells' cache misses overlap. The result means nothing.
+   */
   int touch(int other) {
     return regions.touch(cells.number(other, firstNumber));
   }

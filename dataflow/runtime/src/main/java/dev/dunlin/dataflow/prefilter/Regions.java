@@ -6,8 +6,8 @@ import java.util.Arrays;
 /**
  * Lends out <em>regions</em>: ranges of zeroed ints in a few large pages. A million small arrays
  * would each have to be traced and copied by the collector. A page has regions of one length, and
- * goes once they have all been freed. A region is named by a long, which has its page, its
- * start in that, and the logarithm of its length.
+ * goes once they have all been freed. A region is named by a long, which has its page, its start in
+ * that, and the logarithm of its length.
  */
 final class Regions {
   /** So many fill a line of the processor's cache. */
