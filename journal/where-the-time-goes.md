@@ -283,3 +283,12 @@ The ramp already had a p99 of 1.5 to 7.9 s. Ten seconds into the full rate, vers
 5. Meanwhile 38 owners were marked slow in one roster, and most nodes ran out of memory for recent changes.
 
 Among 15 machines such a host and such a coincidence are rare. Among 100 they came within two minutes. We should also have run changes of views on 120 nodes first, at a seventh of the cost.
+
+## The 120 again, with changes of views
+
+`b1ab1e552` lets a shard go at [its quickest runner's pace](slow-machines.md), counts one machine's accusers once, promotes spares that lag, and has subscribers [follow on two nodes](second-node.md). Its nodes had their code cache.
+The run was as above, with `--scenario churn --change-every 5s`, a shorter warm-up, and seeds 70331 to 70333. The kill came during a replace. The hosts took 2% of the median machine, and 12% of the worst.
+
+**The faults hardly showed.** The p50, p99 and p99.9 were 334, 773 and 1,114 ms, with nothing refused and right answers. The last subscriber's p99 in the worst 5 s was 821 ms in the starving, 943 in the freeze and 1,039 in the kill. It was 1,697 while the killed nodes caught up.
+
+So the usual case is now the limit. The median machine was 68% busy, which made epochs 167 ms long, and an epoch then took 170 ms. A node used 0.48 cores, and the tunnel about 0.9 for each machine. One replace took 113 s, where the median was 3.7.
