@@ -57,13 +57,14 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
 
   /**
    * A place for each shard, with its owner. So an owner's successor takes its place, and nobody
-   * else gets other links. An owner of several shards has only the first one's place.
+   * else gets other links. An owner of several shards has only the first one's place. Most rounds
+   * here go by relays, and use few of the links, so a hop may have the full width.
    */
   static Places ofShards(List<Shard> shards, int width) {
     Set<NodeId> placed = new HashSet<>();
     List<NodeId> owners = new ArrayList<>();
     shards.forEach(shard -> owners.add(placed.add(shard.owner()) ? shard.owner() : VACANT));
-    return inEvenHops(owners, List.of(), hopsFor(shards.size(), width));
+    return inEvenHops(owners, List.of(), hopsOf(shards.size(), width));
   }
 
   private static Places inEvenHops(List<NodeId> inOrder, List<Integer> firstRadices, int hops) {
@@ -154,10 +155,13 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
   }
 
   private static int hopsFor(int memberCount, int width) {
-    check(width >= 2, "a grid is at least 2 wide");
-    int radixMax = memberCount <= width ? width : Math.min(width, USUAL_RADIX_MAX);
+    return hopsOf(memberCount, memberCount <= width ? width : Math.min(width, USUAL_RADIX_MAX));
+  }
+
+  private static int hopsOf(int placeCount, int radixMax) {
+    check(radixMax >= 2, "a grid is at least 2 wide");
     int hops = 1;
-    while (Math.pow(radixMax, hops) < memberCount) {
+    while (Math.pow(radixMax, hops) < placeCount) {
       hops++;
     }
     return hops;

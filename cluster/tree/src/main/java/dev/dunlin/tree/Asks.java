@@ -40,19 +40,16 @@ final class Asks {
 
     /** Whether it will gather no more. */
     boolean isGivenUp;
+
+    /** What it adds to the kept bytes. */
+    long countedBytes;
   }
 
-  /** Its messages begin with a name that has one of these for its hop, and then list names. */
-  static final int ASK = -1;
-
-  static final int GONE = -2;
 
   private static final long PAUSE_MILLIS_MAX = 750;
 
   /** What a new owner lacks may still be on its way from the last one. */
   private static final long GONE_WAIT_MILLIS = 300;
-
-  private static final long DROP_PAUSE_MILLIS = 50;
 
   /** A replay keeps thousands of rounds open, and nothing is lost then. */
   private static final int ROUNDS_PER_PASS_MAX = 32;
@@ -72,11 +69,10 @@ final class Asks {
   /** For each route, the epoch up to which its shard may never send. */
   private IntToLongFunction silentThrough = _ -> Long.MIN_VALUE;
 
-  private long dropAtMillis = Long.MIN_VALUE;
-
   /** The rounds of which it is about to ask for every part. */
   private final List<Round> missed = new ArrayList<>();
 
+  private long keptBytes;
   private boolean isTimerSet;
 
   Asks(Station station, Rounds rounds, Crew crew, Trees.Outbox out, Consumer<Outgoing> release) {
@@ -96,10 +92,20 @@ final class Asks {
 
   void delivered(Round round) {
     kept.add(round);
+    recount(round);
     if (!round.asks.isAwaited) {
       pending.remove(round);
     }
     dropOld();
+  }
+
+  /** What a round holds has changed. */
+  void recount(Round round) {
+    if (round.deliveredAtMillis.isPresent() && rounds.isOpen(round)) {
+      keptBytes -= round.asks.countedBytes;
+      round.asks.countedBytes = round.keptBytes();
+      keptBytes += round.asks.countedBytes;
+    }
   }
 
   /** This spare has become the owner. It needs no round up to an epoch that it has finished. */
@@ -131,7 +137,7 @@ final class Asks {
     missed.clear();
     due.forEach(round -> collect(round, true, byRunner));
     byRunner.keySet().removeIf(runner -> !crew.isOwner(runner));
-    byRunner.forEach((runner, names) -> send(runner, ASK, names));
+    byRunner.forEach((runner, names) -> send(runner, ExchangeMessageName.ASK, names));
   }
 
   /** Another runner lacks these messages. */
@@ -139,26 +145,33 @@ final class Asks {
     dropOld();
     List<ExchangeMessageName> gone = new ArrayList<>();
     for (ExchangeMessageName name : names) {
-      int from = name.from(station.grid);
-      if (station.hosts(from)) {
-        Station.Stop stop = station.stop(from, name.hop());
+      if (station.hosts(name.from(), name.hop())) {
         Round round = rounds.open(name.route(), name.epoch());
-        if (round == null || !answer(asker, round, stop, name.to(station.grid))) {
+        if (round == null
+            || !answer(asker, round, station.stop(round, name.from(), name.hop()), name.to())) {
           gone.add(name);
         }
       }
     }
     if (!gone.isEmpty() && !crew.isSpare()) {
-      send(asker, GONE, gone);
+      send(asker, ExchangeMessageName.GONE, gone);
     }
   }
 
   /** Returns false if it will never have the message. */
-  private boolean answer(NodeId asker, Round round, Station.Stop stop, int to) {
+  private boolean answer(NodeId asker, Round round, Stop stop, int to) {
     Outgoing outgoing = round.outgoing(stop);
     if (outgoing == null) {
       if (round.asks.isGivenUp || isNeverSent(round, stop)) {
         return false;
+      }
+      if (round.isWide && !stop.isWide) {
+        out.send(
+            asker,
+            out.seal(
+                ExchangeMessageName.of(round, crew.routing, ExchangeMessageName.WIDEN, 0, 0)
+                    ::write));
+        return true;
       }
       round.asks.isAwaited = true;
       if (pending.add(round)) {
@@ -170,15 +183,14 @@ final class Asks {
     if (outgoing.isHeld()) {
       release.accept(outgoing);
     } else {
-      outgoing
-          .message(station.grid.digit(to, stop.hop()))
+      outgoing.messageFor(to)
           .ifPresent(message -> out.send(asker, message));
     }
     return true;
   }
 
-  private boolean isNeverSent(Round round, Station.Stop stop) {
-    return stop.hop() == 0 && round.epoch() <= silentThrough.applyAsLong(round.route());
+  private boolean isNeverSent(Round round, Stop stop) {
+    return stop.isFirst && round.epoch() <= silentThrough.applyAsLong(round.route());
   }
 
   /** The owner of their source will never send these messages. */
@@ -189,14 +201,14 @@ final class Asks {
   }
 
   private void noteGone(ExchangeMessageName name) {
-    int to = name.to(station.grid);
-    Round round = station.hosts(to) ? rounds.open(name.route(), name.epoch()) : null;
+    Round round =
+        station.hosts(name.to(), name.hop()) ? rounds.open(name.route(), name.epoch()) : null;
     if (round == null || !pending.contains(round)) {
       return;
     }
-    Station.Stop stop = station.stop(to, name.hop());
-    int index = station.sourceIndex(stop, station.grid.digit(name.from(station.grid), name.hop()));
-    if (index >= 0 && !round.cover(stop).has(index)) {
+    Stop stop = station.stop(round, name.to(), name.hop());
+    int index = stop.sourceIndex(name.from());
+    if (stop.isWide == round.isWide && index >= 0 && !round.cover(stop).has(index)) {
       giveUp(round);
     }
   }
@@ -240,40 +252,39 @@ final class Asks {
         collect(round, false, byRunner);
       }
     }
-    byRunner.forEach((runner, names) -> send(runner, ASK, names));
+    byRunner.forEach((runner, names) -> send(runner, ExchangeMessageName.ASK, names));
   }
 
   /** Names what the first hop lacks that lacks anything of use. Later ones may only be waiting. */
   private void collect(
       Round round, boolean ofAllHops, Map<NodeId, List<ExchangeMessageName>> byRunner) {
-    int lackingHop = station.hops;
-    for (Station.Stop stop : station.stops) {
-      if ((stop.hop() > lackingHop && !ofAllHops) || !isOfUse(round, stop)) {
+    int lackingHop = Integer.MAX_VALUE;
+    for (Stop stop : station.stopsOf(round)) {
+      if ((stop.hop > lackingHop && !ofAllHops) || !isOfUse(round, stop)) {
         continue;
       }
-      int[] digits = station.sourceDigits(stop);
-      for (int index = 0; index < digits.length; index++) {
+      for (int index = 0; index < stop.sources.length; index++) {
         if (!round.cover(stop).has(index)) {
-          lackingHop = stop.hop();
-          seek(round, stop, station.across(stop, digits[index]), byRunner);
+          lackingHop = stop.hop;
+          seek(round, stop, stop.sources[index], byRunner);
         }
       }
     }
-    if (lackingHop == station.hops) {
+    if (lackingHop == Integer.MAX_VALUE) {
       pending.remove(round);
     }
   }
 
-  private boolean isOfUse(Round round, Station.Stop stop) {
-    return stop.hop() == station.hops - 1
+  private boolean isOfUse(Round round, Stop stop) {
+    return stop.isLast
         || round.asks.isAwaited
-        || !round.isSentByMate(station.stop(stop.place(), stop.hop() + 1));
+        || !round.isSentByMate(station.after(round, stop));
   }
 
   private void seek(
-      Round round, Station.Stop stop, int from, Map<NodeId, List<ExchangeMessageName>> byRunner) {
-    if (station.hosts(from) && !crew.isSpare()) {
-      Station.Stop own = station.stop(from, stop.hop());
+      Round round, Stop stop, int from, Map<NodeId, List<ExchangeMessageName>> byRunner) {
+    if (station.hosts(from, stop.hop) && !crew.isSpare()) {
+      Stop own = station.stop(round, from, stop.hop);
       Outgoing outgoing = round.outgoing(own);
       if (outgoing != null && outgoing.isHeld()) {
         release.accept(outgoing);
@@ -283,7 +294,7 @@ final class Asks {
       return;
     }
     ExchangeMessageName name =
-        ExchangeMessageName.of(round, crew.routing, station.grid, stop.hop(), from, stop.place());
+        ExchangeMessageName.of(round, crew.routing, stop.hop, from, stop.place);
     for (NodeId runner : crew.othersAt(from)) {
       byRunner.computeIfAbsent(runner, _ -> new ArrayList<>()).add(name);
     }
@@ -299,16 +310,10 @@ final class Asks {
   }
 
   private void dropOld() {
-    if (out.nowMillis() < dropAtMillis) {
-      return;
-    }
-    dropAtMillis = out.nowMillis() + DROP_PAUSE_MILLIS;
-    long bytes = kept.stream().mapToLong(Round::keptBytes).sum();
-
     while (!kept.isEmpty()
-        && (bytes > crew.racing.keptBytesMax() || rounds.isForgotten(kept.getFirst().epoch()))) {
+        && (keptBytes > crew.racing.keptBytesMax() || rounds.isForgotten(kept.getFirst().epoch()))) {
       Round round = kept.removeFirst();
-      bytes -= round.keptBytes();
+      keptBytes -= round.asks.countedBytes;
       rounds.finish(round);
     }
   }

@@ -2,43 +2,36 @@ package dev.dunlin.tree;
 
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
-import dev.dunlin.overlay.Grid;
 
 /**
  * What an exchange message covers. It holds all that the shards of some places sent, on one route
- * and in one epoch, for the shards of some other places. Any roster of the routing term turns
- * places into ranges of the ring.
+ * and in one epoch, for the shards of some other places. The {@link Paths} say which those are, and
+ * any roster of the routing term turns places into ranges of the ring.
  *
- * @param hop how many hops its rows have made before this one
- * @param source the places {@code p} with {@code p / stride(hop) == source}: a contiguous range
- * @param target the places {@code p} with {@code p % stride(hop + 1) == target}: a residue class
+ * @param hop as in {@link Stop#hop}, or else one of the kinds of message that have no rows
+ * @param from the place that sends it
+ * @param to the place that it is for
  */
-record ExchangeMessageName(int route, long epoch, long routing, int hop, int source, int target) {
+record ExchangeMessageName(int route, long epoch, long routing, int hop, int from, int to) {
+  /** A list of the names that its sender lacks follows. */
+  static final int ASK = -1;
 
-  /** That of the message from one place to another. */
-  static ExchangeMessageName of(Round round, long routing, Grid grid, int hop, int from, int to) {
-    return new ExchangeMessageName(
-        round.route(),
-        round.epoch(),
-        routing,
-        hop,
-        from / grid.stride(hop),
-        to % grid.stride(hop + 1));
-  }
+  /** A list of the names that its sender will never have follows. */
+  static final int GONE = -2;
 
-  /** The place that sends it. */
-  int from(Grid grid) {
-    return source * grid.stride(hop) + target % grid.stride(hop);
-  }
+  /** The round has moved to the {@link WidePaths}. */
+  static final int WIDEN = -3;
 
-  /** The place that it is for. */
-  int to(Grid grid) {
-    return source / grid.radix(hop) * grid.stride(hop + 1) + target;
+  /** The round has begun. See {@link Calls}. */
+  static final int CALL = -4;
+
+  static ExchangeMessageName of(Round round, long routing, int hop, int from, int to) {
+    return new ExchangeMessageName(round.route(), round.epoch(), routing, hop, from, to);
   }
 
   void write(WireWriter out) {
     out.writeInt(route).writeLong(epoch).writeLong(routing);
-    out.writeInt(hop).writeInt(source).writeInt(target);
+    out.writeInt(hop).writeInt(from).writeInt(to);
   }
 
   static ExchangeMessageName read(WireReader in) {

@@ -37,7 +37,7 @@ final class Hedges {
     }
   }
 
-  void noteSentByMate(Round round, Station.Stop stop) {
+  void noteSentByMate(Round round, Stop stop) {
     round.noteSentByMate(stop);
     Outgoing own = round.outgoing(stop);
     isOwnerLate &= own != null && out.nowMillis() - own.readyAtMillis >= waitMillis;

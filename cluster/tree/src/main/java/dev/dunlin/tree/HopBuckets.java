@@ -5,6 +5,7 @@ import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Shard;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * How one place sorts the rows of one hop. Each way has a bucket. On the last hop it has one for
@@ -16,18 +17,18 @@ final class HopBuckets implements Scatter.Partitioner {
   private final int[] shardCounts;
   private final int bucketsPerWay;
 
-  HopBuckets(Ring ring, Grid grid, int place, int hop) {
+  HopBuckets(Ring ring, Grid grid, int[] ways, boolean isLast, IntUnaryOperator wayTo) {
     this.ring = ring;
     List<Shard> shards = ring.roster().shards();
     int[] wayOfShard = new int[shards.size()];
     bucketOfShard = new int[shards.size()];
-    shardCounts = new int[grid.radix(hop)];
+    shardCounts = new int[ways.length];
     int most = 1;
     for (int index = 0; index < shards.size(); index++) {
       int root = grid.place(shards.get(index).owner());
-      int way = grid.digit(root, hop);
+      int way = wayTo.applyAsInt(root);
       wayOfShard[index] = way;
-      if (hop == grid.hops() - 1 && root == grid.withDigit(place, hop, way)) {
+      if (isLast && way < ways.length && root == ways[way]) {
         bucketOfShard[index] = shardCounts[way]++;
         most = Math.max(most, shardCounts[way]);
       }

@@ -13,21 +13,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Outgoing {
   final Round round;
-  final Station.Stop stop;
+  final Stop stop;
   final long readyAtMillis;
 
   /** Any one thread may get them. Null once they are taken to be packed. */
   private @Nullable Supplier<List<LaneRows>> rows;
 
   /**
-   * By the digit of their way, or null for one that was not sealed. Empty until it is packed, and
+   * By their way, or null for one that was not sealed. Empty until it is packed, and
    * if nothing is kept.
    */
   private byte[][] messages = {};
 
   private long bytes;
 
-  Outgoing(Round round, Station.Stop stop, List<Part> parts, long nowMillis) {
+  Outgoing(Round round, Stop stop, List<Part> parts, long nowMillis) {
     this.round = round;
     this.stop = stop;
     readyAtMillis = nowMillis;
@@ -63,7 +63,8 @@ final class Outgoing {
     }
   }
 
-  Optional<byte[]> message(int digit) {
-    return digit < messages.length ? Optional.ofNullable(messages[digit]) : Optional.empty();
+  Optional<byte[]> messageFor(int place) {
+    int way = stop.wayEndingAt(place);
+    return way >= 0 && way < messages.length ? Optional.ofNullable(messages[way]) : Optional.empty();
   }
 }

@@ -1,6 +1,7 @@
 package dev.dunlin.tree;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 final class Round {
   private final int route;
   private final long epoch;
-  private final Station station;
   private @Nullable Cover leaf;
   private final @Nullable Cover[] covers;
   private final @Nullable Outgoing[] outgoings;
@@ -18,6 +18,15 @@ final class Round {
 
   private boolean heard;
 
+  /** Whether it takes the {@link WidePaths}. It never goes back to the relays. */
+  boolean isWide;
+
+  /** This place's part, from when it is complete until it has left on the wide paths. */
+  @Nullable List<Part> own;
+
+  /** That part's size, as far as it has come. It is only counted while the round has relays. */
+  long ownBytes;
+
   /** Since when the first hop has lacked only one exchange message. */
   long lacksOneSinceMillis;
 
@@ -25,13 +34,14 @@ final class Round {
   OptionalLong deliveredAtMillis = OptionalLong.empty();
 
   final Asks.State asks = new Asks.State();
+  final Calls.State calls = new Calls.State();
 
   Round(int route, long epoch, Station station) {
     this.route = route;
     this.epoch = epoch;
-    this.station = station;
-    covers = new Cover[station.stops.size()];
-    outgoings = new Outgoing[station.stops.size()];
+    isWide = !station.hasRelays();
+    covers = new Cover[station.stopCount()];
+    outgoings = new Outgoing[station.stopCount()];
   }
 
   int route() {
@@ -50,36 +60,37 @@ final class Round {
   }
 
   /** What comes by the stop's hop. */
-  Cover cover(Station.Stop stop) {
-    Cover cover = covers[stop.number()];
+  Cover cover(Stop stop) {
+    Cover cover = covers[stop.number];
     if (cover == null) {
-      cover = new Cover(station.sourceDigits(stop).length);
-      covers[stop.number()] = cover;
+      cover = new Cover(stop.sources.length);
+      covers[stop.number] = cover;
     }
     return cover;
   }
 
   /** What leaves by it, once this runner has all that. */
-  @Nullable Outgoing outgoing(Station.Stop stop) {
-    return outgoings[stop.number()];
+  @Nullable Outgoing outgoing(Stop stop) {
+    return outgoings[stop.number];
   }
 
   void put(Outgoing outgoing) {
-    outgoings[outgoing.stop.number()] = outgoing;
+    outgoings[outgoing.stop.number] = outgoing;
   }
 
-  void noteSentByMate(Station.Stop stop) {
-    sentByMate.set(stop.number());
+  void noteSentByMate(Stop stop) {
+    sentByMate.set(stop.number);
   }
 
-  boolean isSentByMate(Station.Stop stop) {
-    return sentByMate.get(stop.number());
+  boolean isSentByMate(Stop stop) {
+    return sentByMate.get(stop.number);
   }
 
   long keptBytes() {
-    long bytes = 0;
+    long bytes = own == null ? 0 : ownBytes;
     for (Outgoing outgoing : outgoings) {
-      bytes += outgoing == null ? 0 : outgoing.bytes();
+      boolean isOwn = own != null && outgoing != null && outgoing.isHeld() && outgoing.stop.isFirst;
+      bytes += outgoing == null || isOwn ? 0 : outgoing.bytes();
     }
     return bytes;
   }

@@ -8,82 +8,78 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The places that one runner holds in the grid, and where their exchange messages come from. */
+/** The places that one runner holds in the grid, and their stops. */
 final class Station {
-  /** One hop of one of its places: what comes there by that hop, or what leaves by it. */
-  record Stop(int number, int place, int hop) {}
-
   final int ownPlace;
-  final int hops;
 
   /** Only for its shape, which lasts as long as the routing term. */
   final Grid grid;
 
-  /** By their numbers, which are in the order of the hops. */
-  final List<Stop> stops = new ArrayList<>();
-
   /** Its own place, and any that it stands in for, in order. */
   private final int[] hosted;
 
-  /** For each stop, the digits from which exchange messages come, in order. */
-  private final int[][] sourceDigits;
+  /** By their numbers, which are in the order of the hops. */
+  private final List<Stop> wideStops = new ArrayList<>();
 
-  private final HopBuckets[] buckets;
+  /** For each turn of the relays, its own place's stops. Empty if there are no relays. */
+  private final List<List<Stop>> relayStops = new ArrayList<>();
 
   Station(NodeId owner, Ring ring, Grid grid) {
     this.grid = grid;
-    hops = grid.hops();
     ownPlace = grid.place(owner);
     hosted = grid.placesHostedBy(owner).stream().mapToInt(place -> place).toArray();
-    for (int hop = 0; hop < hops; hop++) {
+    for (int hop = 0; hop < grid.hops(); hop++) {
       for (int place : hosted) {
-        stops.add(new Stop(stops.size(), place, hop));
+        wideStops.add(new Stop(wideStops.size(), place, new WidePaths(grid), hop, ring, grid));
       }
     }
-    sourceDigits = stops.stream().map(this::findSourceDigits).toArray(int[][]::new);
-    buckets =
-        stops.stream()
-            .map(stop -> new HopBuckets(ring, grid, stop.place(), stop.hop()))
-            .toArray(HopBuckets[]::new);
+    // Only with spares is there somebody to ask, and so a way to move a round to the wide paths.
+    if (ring.roster().hasGuests() && grid.hops() == 2) {
+      for (int turn = 0; turn < grid.radix(0); turn++) {
+        Paths paths = new RelayPaths(grid, turn);
+        relayStops.add(
+            IntStream.range(0, paths.hops())
+                .mapToObj(hop -> new Stop(wideStops.size() + hop, ownPlace, paths, hop, ring, grid))
+                .toList());
+      }
+    }
   }
 
-  private int[] findSourceDigits(Stop stop) {
-    // Nothing comes to a place that it stands in for only on later hops.
-    return grid.hasTarget(stop.place(), stop.hop())
-        ? IntStream.range(0, grid.radix(stop.hop()))
-            .filter(digit -> grid.hasSource(across(stop, digit), stop.hop()))
-            .toArray()
-        : new int[0];
+  boolean hasRelays() {
+    return !relayStops.isEmpty();
   }
 
-  boolean hosts(int place) {
-    return Arrays.binarySearch(hosted, place) >= 0;
+  /** How many hops messages can name. */
+  int hopCount() {
+    return grid.hops() + (hasRelays() ? RelayPaths.HOPS : 0);
   }
 
-  Stop stop(int place, int hop) {
-    return stops.get(hop * hosted.length + Arrays.binarySearch(hosted, place));
+  /** How many stops a round has. */
+  int stopCount() {
+    return wideStops.size() + (hasRelays() ? RelayPaths.HOPS : 0);
   }
 
-  /** The place with this digit on the stop's hop. */
-  int across(Stop stop, int digit) {
-    return grid.withDigit(stop.place(), stop.hop(), digit);
+  boolean hosts(int place, int hop) {
+    return hop < grid.hops() ? Arrays.binarySearch(hosted, place) >= 0 : place == ownPlace;
   }
 
-  int ownDigit(Stop stop) {
-    return grid.digit(stop.place(), stop.hop());
+  /** All routes have the same relays in an epoch, so that their messages can share frames. */
+  List<Stop> relayStops(long epoch) {
+    return relayStops.get(Math.floorMod(epoch, relayStops.size()));
   }
 
-  /** Not to be changed. */
-  int[] sourceDigits(Stop stop) {
-    return sourceDigits[stop.number()];
+  /** Those of the paths that a round is on now, in the order of the hops. */
+  List<Stop> stopsOf(Round round) {
+    return round.isWide ? wideStops : relayStops(round.epoch());
   }
 
-  /** Where the part with this digit is in the stop's cover. Negative if none comes. */
-  int sourceIndex(Stop stop, int digit) {
-    return Arrays.binarySearch(sourceDigits(stop), digit);
+  Stop stop(Round round, int place, int hop) {
+    return hop < grid.hops()
+        ? wideStops.get(hop * hosted.length + Arrays.binarySearch(hosted, place))
+        : relayStops(round.epoch()).get(hop - grid.hops());
   }
 
-  HopBuckets buckets(Stop stop) {
-    return buckets[stop.number()];
+  Stop after(Round round, Stop stop) {
+    return stop(round, stop.place, stop.hop + 1);
   }
 }

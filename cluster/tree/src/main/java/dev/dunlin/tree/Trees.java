@@ -8,7 +8,6 @@ import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Offload;
 import dev.dunlin.core.RowBytes;
-import dev.dunlin.core.Scatter;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
@@ -36,11 +35,14 @@ import org.jspecify.annotations.Nullable;
  * One node's part in all reducer trees, as leaf, relay and root. One thread calls it, and the
  * outbox may call back. That thread keeps the covers, and offloads the work on their rows.
  *
- * <p>After {@code h} hops, place {@code p} holds all that the places which share its higher digits
- * sent for the places which share its {@code h} lowest digits. It gets that as one exchange message
- * for each value of the digit that the last hop set. Those exchange messages are disjoint, and it
- * goes on only once it has each of them, so no row is lost or counted twice. After the last hop it
- * holds all that anyone sent for itself.
+ * <p>The exchange messages that come to a place by one hop of their {@link Paths} are disjoint, and
+ * it goes on only once it has each of them, so no row is lost or counted twice. After the last hop
+ * it holds all that anyone sent for itself.
+ *
+ * <p>Where there are {@link RelayPaths}, a round begins on those. A runner whose part is too large
+ * for a relay takes the {@link WidePaths} instead, and all that hear of this send their own parts
+ * again there. Either paths carry the whole round by themselves, so a runner may take the delivery
+ * of either, and the runners of a shard need not agree on which part is too large.
  *
  * <p>An owner's {@linkplain Runners spares} each have trees of their own, at the owner's places. A
  * message goes to all runners of the next place, and the first copy counts. The copies may differ
@@ -109,7 +111,12 @@ public final class Trees {
     /** An exchange message that was taken cannot be read, so its round will never end. */
     void malformed(NodeId from, MalformedException why);
 
-    /** The first exchange message from another node has come for this route and epoch. */
+    /** Whether shards may wait to have {@linkplain #heard heard} of a round before they send. */
+    default boolean isCalled(int route) {
+      return false;
+    }
+
+    /** The first word from another node has come for this route and epoch. */
     void heard(int route, long epoch);
 
     /** Comes once, on an exact cover. Epochs may come in any order. */
@@ -125,11 +132,6 @@ public final class Trees {
    */
   public record Delivery(List<List<Section>> byShard, List<Section> forNode) {}
 
-  /** Most exchange messages are empty or nearly so, and not worth keeping as they came. */
-  private static final int DECODED_AT_ONCE_BYTES_MAX = 256;
-
-  private static final int SPARE_PART_OF_BOUND = 4;
-
   private final Crew crew;
   private final Station station;
   private final Grid grid;
@@ -139,11 +141,12 @@ public final class Trees {
   private final Delivery nothing;
   private final Rounds rounds;
   private final Hedges hedges;
+  private final Calls calls;
 
   /** Null where there are no guests. There a lost message takes a new routing term. */
   private final @Nullable Asks asks;
 
-  private final Folder folder = new Folder();
+  private final Packer packer;
   private long missedThrough;
 
   /** {@code self} is an owner, or a spare. A spare's deliveries are for all its owner's shards. */
@@ -161,6 +164,8 @@ public final class Trees {
     station = new Station(owner, ring, grid);
     rounds = new Rounds(station, this::opened);
     hedges = new Hedges(racing.hedgeMillis(), out, this::release);
+    packer = new Packer(station, crew, owned.size(), ring.roster().hasGuests(), out, new FromPacker());
+    calls = new Calls(station, crew, out);
     asks = ring.roster().hasGuests() ? new Asks(station, rounds, crew, out, this::release) : null;
   }
 
@@ -213,8 +218,37 @@ public final class Trees {
     Cover leaf = round.leaf(owned.size());
     boolean first = leaf.add(requireNonNull(owned.get(source)), Part.ofSections(sections));
     check(first || mayRepeat, "a shard sent twice on route %d in epoch %d", route, epoch);
-    if (first && leaf.isExact()) {
-      forward(round, station.stop(station.ownPlace, 0), leaf.take());
+    if (!first) {
+      return;
+    }
+    if (!round.isWide) {
+      sections.forEach(section -> round.ownBytes += RowBytes.received(section.rows()));
+    }
+    if (leaf.isExact()) {
+      List<Part> own = leaf.take();
+      round.own = own;
+      if (round.isWide || round.ownBytes > relayedBytesMax(route)) {
+        widen(round);
+      } else {
+        forward(round, station.stopsOf(round).getFirst(), own);
+        calls.begunHere(round);
+      }
+    }
+  }
+
+  /** If no place sends more, no relay gets too much, even if all rows have one key. */
+  private long relayedBytesMax(int route) {
+    return Math.min(
+        crew.racing.relayedBytesMax() / grid.radix(0),
+        out.messageBytesMax(route, grid.stride(grid.hops())));
+  }
+
+  private void widen(Round round) {
+    round.isWide = true;
+    List<Part> own = round.own;
+    if (own != null) {
+      round.own = null;
+      forward(round, station.stop(round, station.ownPlace, 0), own);
     }
   }
 
@@ -229,46 +263,80 @@ public final class Trees {
     if (name.routing() != crew.routing) {
       return;
     }
-    if (asks != null && name.hop() == Asks.ASK) {
-      asks.answer(from, message.readList(in -> vetted(ExchangeMessageName.read(in))));
-    } else if (asks != null && name.hop() == Asks.GONE) {
-      asks.noteGone(from, message.readList(in -> vetted(ExchangeMessageName.read(in))));
-    } else {
+    if (asks == null || name.hop() >= 0) {
       receiveRows(from, vetted(name), message);
+      return;
     }
+    switch (name.hop()) {
+      case ExchangeMessageName.ASK -> {
+        List<ExchangeMessageName> names = readNames(message);
+        names.stream()
+            .filter(asked -> station.hasRelays() && station.hosts(asked.from(), asked.hop()))
+            .forEach(asked -> heed(asked, round -> follow(round, asked.hop(), asked.to())));
+        asks.answer(from, names);
+      }
+      case ExchangeMessageName.GONE -> asks.noteGone(from, readNames(message));
+      case ExchangeMessageName.WIDEN -> heed(name, this::widen);
+      case ExchangeMessageName.CALL -> heed(name, round -> calls.called(round, name.from()));
+      default -> throw new MalformedException("a parcel is of an unknown kind");
+    }
+  }
+
+  private List<ExchangeMessageName> readNames(WireReader message) {
+    return message.readList(in -> vetted(ExchangeMessageName.read(in)));
   }
 
   private ExchangeMessageName vetted(ExchangeMessageName name) {
-    require(name.hop() >= 0 && name.hop() < grid.hops(), "a parcel has made too many hops");
-    require(name.source() >= 0 && name.target() >= 0, "a parcel is misaddressed");
+    require(name.hop() >= 0 && name.hop() < station.hopCount(), "a parcel has made too many hops");
+    require(name.from() >= 0 && name.to() >= 0, "a parcel is misaddressed");
     return name;
   }
 
+  private void heed(ExchangeMessageName name, Consumer<Round> then) {
+    Round round = rounds.open(name.route(), name.epoch());
+    if (round != null) {
+      hear(round);
+      then.accept(round);
+    }
+  }
+
+  private void hear(Round round) {
+    if (round.hear()) {
+      out.heard(round.route(), round.epoch());
+    }
+  }
+
+  /** Another runner, at that place, has begun the round on the paths of that hop. */
+  private void follow(Round round, int hop, int from) {
+    if (hop < grid.hops()) {
+      widen(round);
+    } else {
+      calls.begun(round, from);
+    }
+  }
+
   private void receiveRows(NodeId from, ExchangeMessageName name, WireReader message) {
-    int place = name.to(grid);
-    if (!station.hosts(place) && asks != null) {
-      // The sender's roster has this node run another shard.
+    if (!station.hosts(name.to(), name.hop())) {
+      // With spares, the sender's roster may have this node run another shard.
+      require(asks != null, "a parcel is misaddressed");
       return;
     }
-    require(station.hosts(place), "a parcel is misaddressed");
-    Station.Stop stop = station.stop(place, name.hop());
-    int digit = name.source() % grid.radix(name.hop());
-    int index = station.sourceIndex(stop, digit);
-    require(index >= 0, "a parcel is misaddressed");
     Round round = rounds.open(name.route(), name.epoch());
     if (round == null) {
       return;
     }
-    int source = station.across(stop, digit);
-    if (station.hosts(source)) {
-      hedges.noteSentByMate(round, station.stop(source, name.hop()));
+    Stop stop = station.stop(round, name.to(), name.hop());
+    int index = stop.sourceIndex(name.from());
+    boolean isFromMate = station.hosts(name.from(), name.hop());
+    require(index >= 0 || (isFromMate && stop.goesUp()), "a parcel is misaddressed");
+    if (isFromMate) {
+      hedges.noteSentByMate(round, station.stop(round, name.from(), name.hop()));
     }
-    if (!round.cover(stop).has(index)) {
-      Part part = partOf(from, name.hop(), message);
-      if (round.hear()) {
-        out.heard(name.route(), name.epoch());
-      }
-      arrive(round, stop, digit, part);
+    if (index >= 0 && !round.cover(stop).has(index)) {
+      Part part = packer.partOf(from, stop, message);
+      hear(round);
+      arrive(round, stop, name.from(), part);
+      follow(round, stop.hop, name.from());
     }
   }
 
@@ -291,23 +359,25 @@ public final class Trees {
     }
   }
 
-  /** Takes the exchange message that has come to a stop, from the place with {@code digit}. */
-  private void arrive(Round round, Station.Stop stop, int digit, Part part) {
+  /** Takes the exchange message that has come to a stop from a place. */
+  private void arrive(Round round, Stop stop, int from, Part part) {
     Cover cover = round.cover(stop);
-    if (!cover.add(station.sourceIndex(stop, digit), part)) {
+    int index = stop.sourceIndex(from);
+    if (index < 0 || !cover.add(index, part)) {
       return;
     }
-    if (stop.hop() == 0
-        && stop.place() == station.ownPlace
-        && station.sourceDigits(stop).length > 1) {
-      timeFirstHop(round, stop, cover, digit);
+    if (stop.isFirst && stop.place == station.ownPlace && stop.sources.length > 1) {
+      timeFirstHop(round, cover, from);
     }
     if (!cover.isExact()) {
       return;
     }
     List<Part> parts = cover.take();
-    if (stop.hop() + 1 < grid.hops()) {
-      forward(round, station.stop(stop.place(), stop.hop() + 1), parts);
+    if (!stop.isLast) {
+      forward(round, station.after(round, stop), parts);
+      return;
+    }
+    if (round.deliveredAtMillis.isPresent()) {
       return;
     }
     round.deliveredAtMillis = OptionalLong.of(out.nowMillis());
@@ -326,12 +396,12 @@ public final class Trees {
         });
   }
 
-  private void timeFirstHop(Round round, Station.Stop stop, Cover cover, int digit) {
+  private void timeFirstHop(Round round, Cover cover, int from) {
     if (cover.lacksOne()) {
       round.lacksOneSinceMillis = out.nowMillis();
-    } else if (cover.isExact() && digit != station.ownDigit(stop)) {
+    } else if (cover.isExact() && from != station.ownPlace) {
       out.cameLast(
-          crew.ownerAt(station.across(stop, digit)),
+          crew.ownerAt(from),
           round.route(),
           round.epoch(),
           out.nowMillis() - round.lacksOneSinceMillis);
@@ -352,9 +422,10 @@ public final class Trees {
         });
   }
 
-  private void forward(Round round, Station.Stop stop, List<Part> parts) {
+  private void forward(Round round, Stop stop, List<Part> parts) {
     Outgoing outgoing = new Outgoing(round, stop, parts, out.nowMillis());
     round.put(outgoing);
+    recount(round);
     if (crew.isSpare() && !(round.asks.isAwaited && round.isSentByMate(stop))) {
       hedges.hold(outgoing);
     } else {
@@ -362,144 +433,14 @@ public final class Trees {
     }
   }
 
+  private void recount(Round round) {
+    if (asks != null) {
+      asks.recount(round);
+    }
+  }
+
   private void release(Outgoing held) {
-    withRows(held.bytes(), held.takeRows(), lanes -> pack(held, lanes));
-  }
-
-  /** Makes a hop's exchange messages, and returns what sends them. */
-  private Runnable pack(Outgoing outgoing, List<LaneRows> lanes) {
-    Station.Stop stop = outgoing.stop;
-    List<Runnable> sends = new ArrayList<>();
-    int radix = grid.radix(stop.hop());
-    byte[][] messages = new byte[radix][];
-    try (Scatter scatter = Scatter.borrow(radix)) {
-      Split split = fittingSplit(outgoing.round.route(), stop, lanes, scatter);
-      if (split == null) {
-        return () -> outgoing.putBack(lanes);
-      }
-      split.encode();
-      // Starting after its own digit, each node sends in another order, and to itself last.
-      for (int step = 1; step <= radix; step++) {
-        int digit = (station.ownDigit(stop) + step) % radix;
-        if (grid.hasTarget(station.across(stop, digit), stop.hop())) {
-          sends.add(packWay(outgoing, digit, split, messages));
-        }
-      }
-    }
-    return () -> {
-      if (asks != null) {
-        outgoing.keep(messages);
-      }
-      sends.forEach(Runnable::run);
-    };
-  }
-
-  private Runnable packWay(Outgoing outgoing, int digit, Split split, byte[][] messages) {
-    Station.Stop stop = outgoing.stop;
-    int next = station.across(stop, digit);
-    if (!station.hosts(next)) {
-      messages[digit] = seal(outgoing, digit, split);
-      return () -> {
-        out.send(crew.ownerAt(next), messages[digit]);
-        sendIfFed(crew.sparesAt(next), messages[digit]);
-      };
-    }
-    boolean isCopied = asks != null;
-    if (isCopied) {
-      messages[digit] = seal(outgoing, digit, split);
-    }
-    Part own =
-        next == stop.place()
-            ? Part.of(split.ownFragments())
-            : partOf(
-                crew.self,
-                stop.hop(),
-                new WireReader(WireWriter.encode(to -> split.write(digit, to))));
-    return () -> {
-      if (isCopied) {
-        sendIfFed(crew.othersAt(next), messages[digit]);
-      }
-      arrive(outgoing.round, station.stop(next, stop.hop()), station.ownDigit(stop), own);
-    };
-  }
-
-  private void sendIfFed(List<NodeId> runners, byte[] message) {
-    for (NodeId runner : runners) {
-      if (out.feeds(runner)) {
-        out.send(runner, message);
-      }
-    }
-  }
-
-  private byte[] seal(Outgoing outgoing, int digit, Split split) {
-    Station.Stop stop = outgoing.stop;
-    ExchangeMessageName name =
-        ExchangeMessageName.of(
-            outgoing.round,
-            crew.routing,
-            grid,
-            stop.hop(),
-            stop.place(),
-            station.across(stop, digit));
-    return out.seal(message -> {
-      name.write(message);
-      split.write(digit, message);
-    });
-  }
-
-  private Part partOf(NodeId sender, int hop, WireReader body) {
-    int shardCount = hop == grid.hops() - 1 ? owned.size() : 0;
-    return body.remaining() <= DECODED_AT_ONCE_BYTES_MAX
-        ? Part.of(Fragment.readAll(body, shardCount))
-        : new Part.Encoded(sender, body, shardCount);
-  }
-
-  /** Null on a spare if the owner may have to drop rows. Every receiver is then to hear of that. */
-  private @Nullable Split fittingSplit(
-      int route, Station.Stop stop, List<LaneRows> lanes, Scatter scatter) {
-    int hop = stop.hop();
-    boolean isSpare = crew.isSpare();
-    Split split = splitByNextPlace(route, stop, lanes, scatter);
-    // What a node's shards send to its own is in its memory already.
-    int messageCount = grid.radix(hop) - (hop == 0 ? 1 : 0);
-    if (lanes.isEmpty() || messageCount == 0) {
-      return split;
-    }
-    long bytesMax = out.messageBytesMax(route, messageCount);
-    if (bytesMax == Long.MAX_VALUE
-        || split.wayBytesMax() <= bytesMax / (isSpare ? SPARE_PART_OF_BOUND : 1)) {
-      return split;
-    } else if (isSpare) {
-      return null;
-    }
-    List<List<Section>> exchangeMessages = split.sectionsByWay();
-    if (hop == 0) {
-      exchangeMessages.remove(station.ownDigit(stop));
-    }
-    return out.relieve(split.sections(), exchangeMessages, bytesMax)
-        .map(fewer -> fewer.stream().map(LaneRows::of).toList())
-        .map(fewer -> splitByNextPlace(route, stop, fewer, scatter))
-        .orElse(split);
-  }
-
-  private Split splitByNextPlace(
-      int route, Station.Stop stop, List<LaneRows> lanes, Scatter scatter) {
-    int hop = stop.hop();
-    Split split = new Split(station.buckets(stop), station.ownDigit(stop), scatter);
-    for (LaneRows merged : lanes) {
-      LaneRows lane = folder.fold(route, hop, merged);
-      if (lane.size() == 0) {
-        continue;
-      }
-      switch (lane.heading().target()) {
-        case Section.ByKey key -> split.addByKey(lane, key);
-        case Section.ToNode to ->
-            split.add(grid.digit(grid.place(to.node()), hop), lane.toSection());
-        case Section.EveryShard _, Section.EveryNode _ ->
-            split.addToAll(out.reduce(route, lane.toSection()));
-      }
-    }
-    return split;
+    withRows(held.bytes(), held.takeRows(), lanes -> packer.pack(held, lanes));
   }
 
   /** A root does not fold: the operators that take the rows group them anyway. */
@@ -525,5 +466,17 @@ public final class Trees {
       lane.addByShard(byShard);
     }
     return new Delivery(byShard, forNode);
+  }
+
+  private final class FromPacker implements Packer.Listener {
+    @Override
+    public void kept(Round round) {
+      recount(round);
+    }
+
+    @Override
+    public void arrive(Round round, Stop stop, int from, Part part) {
+      Trees.this.arrive(round, stop, from, part);
+    }
   }
 }

@@ -35,7 +35,9 @@ final class Forest {
 
   record Key(NodeId node, int route, long epoch) {}
 
-  static final Racing RACING = new Racing(5, 40, 1 << 20);
+  static final Racing RACING = new Racing(5, 40, 1 << 20, 1 << 20);
+
+  static final int CALLED_ROUTE = 77;
 
   private record Timer(long atMillis, Runnable task) {}
 
@@ -72,6 +74,10 @@ final class Forest {
       if (grid.contains(owner)) {
         List<NodeId> neighbours = new ArrayList<>(grid.neighbours(owner));
         if (roster.hasGuests()) {
+          // The relay of a row with gaps may be in another column.
+          if (grid.hops() == 2) {
+            neighbours.addAll(owners());
+          }
           neighbours.add(owner);
           List.copyOf(neighbours).forEach(node -> neighbours.addAll(runners.sparesOf(node)));
         }
@@ -175,6 +181,11 @@ final class Forest {
       @Override
       public void lost(int route, long epoch) {
         stranded.add(self);
+      }
+
+      @Override
+      public boolean isCalled(int route) {
+        return route == CALLED_ROUTE;
       }
 
       @Override

@@ -22,6 +22,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.MethodSource;
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.LongColumn;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.WireReader;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,9 +41,10 @@ class RacingTest {
 
   private final Random random = new Random(1);
   private final Map<Cell, Long> expected = new HashMap<>();
+  private Predicate<NodeId> isPadded = _ -> false;
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 32})
+  @ValueSource(ints = {2, 3, 4, 6, 32})
   void sparesSendNothingWhileTheirOwnersAreOnTime(int width) {
     Forest forest = new Forest(rosterOf(width));
     runRound(forest, _ -> true);
@@ -46,7 +55,7 @@ class RacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 32})
+  @ValueSource(ints = {2, 3, 4, 6, 32})
   void anyOneRunnerOfEachShardIsEnough(int width) {
     Forest forest = new Forest(rosterOf(width));
     List<NodeId> live =
@@ -59,7 +68,7 @@ class RacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 32})
+  @ValueSource(ints = {2, 3, 4, 6, 32})
   void runnersAskForWhatIsLost(int width) {
     Forest forest = new Forest(rosterOf(width));
     forest.isLost = _ -> random.nextInt(3) == 0;
@@ -73,7 +82,7 @@ class RacingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 32})
+  @ValueSource(ints = {2, 3, 4, 6, 32})
   void sparesResendForAnOwnerThatHasReachedOnlyThem(int width) {
     Forest forest = new Forest(rosterOf(width));
     Shard shard = forest.roster.shards().getFirst();
@@ -117,15 +126,95 @@ class RacingTest {
     assertThat(forest.stranded).containsExactly(shard.owner());
   }
 
+  @Test
+  void relaysCarryASmallRoundInAFewMessagesForEachShard() {
+    Forest forest = new Forest(rosterOf(798, 32));
+    runRound(forest, _ -> true);
+    forest.runFor(200, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    // The wide paths take 97.
+    assertThat(forest.sent).hasSizeLessThan(12 * forest.owners().size());
+  }
+
+  @Test
+  void relaysCallShardsThatHaveNotBegunARound() {
+    Forest forest = new Forest(rosterOf(4));
+    Shard first = forest.roster.shards().get(5);
+    Shard stalled = forest.roster.shards().getFirst();
+    forest.isLost = message -> message.to().equals(stalled.owner());
+    forest.send(first, Forest.CALLED_ROUTE, 0, List.of());
+    forest.runFor(Forest.RACING.askMillis() - 1, random);
+
+    assertThat(forest.heard.stream().map(Forest.Key::node))
+        .containsAll(
+            forest.trees.keySet().stream()
+                .filter(node -> !node.equals(stalled.owner()) && !first.group().contains(node))
+                .toList());
+  }
+
+  /** Runners differ in which parts are too large, messages are lost, and some runners are dead. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aRoundEndsWhicheverRunnersFindTheirPartsTooLargeForARelay(int seed) {
+    random.setSeed(seed);
+    Forest forest = new Forest(rosterOf(4));
+    List<NodeId> live = new ArrayList<>();
+    for (Shard shard : forest.roster.shards()) {
+      List<NodeId> group = new ArrayList<>(shard.group());
+      Collections.shuffle(group, random);
+      live.addAll(group.subList(0, seed % 2 == 0 ? 3 : 1 + random.nextInt(3)));
+    }
+    isPadded = _ -> random.nextInt(12) == 0;
+    forest.isLost = message -> !live.contains(message.to()) || random.nextInt(4) < seed % 3;
+    runRound(forest, live::contains);
+    forest.runFor(100, random);
+    forest.isLost = message -> !live.contains(message.to());
+    forest.runFor(KEPT_MILLIS - 200, random);
+
+    requireDelivered(forest, live);
+    assertThat(forest.stranded).isEmpty();
+  }
+
+  @Test
+  void noRelayTakesALargePart() {
+    Forest forest = new Forest(rosterOf(4));
+    isPadded = _ -> true;
+    runRound(forest, _ -> true);
+    forest.runFor(200, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    assertThat(forest.sent)
+        .allMatch(message -> ExchangeMessageName.read(new WireReader(message.bytes())).hop() < 2);
+  }
+
+  private static IntStream seeds() {
+    return IntStream.range(0, 60);
+  }
+
+  /** The same rows, and many that cancel each other. */
+  private static List<Section> padded(List<Section> sections) {
+    int size = 20_000;
+    Column zeros = new LongColumn(new long[size]);
+    long[] weights = LongStream.range(0, size).map(row -> row % 2 * 2 - 1).toArray();
+    return Lists.concat(
+        sections,
+        List.of(new Section(9, Totals.BY_KEY, 1, new Batch(List.of(zeros, zeros), weights))));
+  }
+
   private static Roster rosterOf(int width) {
+    return rosterOf(NODES, width);
+  }
+
+  private static Roster rosterOf(int nodes, int width) {
     List<Member> members =
-        IntStream.range(0, NODES)
+        IntStream.range(0, nodes)
             .mapToObj(i ->
                 new Member(new NodeId(i), "n:" + i, "m" + i, "", 1, false, false, false, false, 1))
             .toList();
     Roster founded = Founding.roster(members, 1, 3, width, false);
     Roster started =
-        new Roster(1, 2, members, founded.shards(), width, false, NODES)
+        new Roster(1, 2, members, founded.shards(), width, false, nodes)
             .foundedAs(1, founded.large());
     return Terms.assign(founded, started, List.of());
   }
@@ -139,7 +228,10 @@ class RacingTest {
       shard.group().stream()
           .filter(sends)
           .forEach(
-              runner -> all.add(() -> forest.trees.get(runner).send(shard.id(), 0, 1, sections)));
+              runner -> {
+                List<Section> own = isPadded.test(runner) ? padded(sections) : sections;
+                all.add(() -> forest.trees.get(runner).send(shard.id(), 0, 1, own));
+              });
     }
     Collections.shuffle(all, random);
     for (Runnable send : all) {

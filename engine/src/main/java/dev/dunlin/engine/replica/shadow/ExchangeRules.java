@@ -56,6 +56,12 @@ public abstract class ExchangeRules implements Trees.Outbox {
     return Overflow.relieve(sections, exchangeMessages, messageBytesMax);
   }
 
+  /** A shard closes an epoch early once another has. */
+  @Override
+  public final boolean isCalled(int route) {
+    return route == Routes.BARRIER;
+  }
+
   @Override
   public final Section reduce(int route, Section section) {
     return route == Routes.BARRIER ? WaitReport.merge(section) : section;
