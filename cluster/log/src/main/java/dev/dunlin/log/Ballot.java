@@ -35,8 +35,8 @@ record Ballot(long term, int round) implements Comparable<Ballot> {
   }
 
   NodeId leaderIn(Shard shard) {
-    List<NodeId> leaders = leaders(shard);
-    return leaders.get(round % leaders.size());
+    int turn = round % shard.group().size();
+    return turn == 0 ? shard.owner() : leaders(shard).get(turn);
   }
 
   /** The first later ballot that this replica leads. */

@@ -27,15 +27,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Counts what an epoch costs each node of a large cluster in which every node takes writes. With
- * three nodes for a shard, all three relay each message.
+ * three nodes for a shard, all three get each message. A grid that is six wide has three hops, and
+ * fifteen links for a node. The usual width gives those clusters two hops, and relays.
  */
 @ParameterizedClass
-@CsvSource({"1, 60", "3, 65"})
+@CsvSource({"1, 6, 60", "3, 6, 65", "3, 32, 30"})
 class EpochCostTest {
   private static final int NODES = Integer.getInteger("nodes", 216);
-
-  /** Three hops of six places, so a node has fifteen links. */
-  private static final int GRID_WIDTH = Integer.getInteger("width", 6);
 
   private static final int WRITE_ROWS = 19;
   private static final long WRITE_PAUSE_MICROS = 40_000;
@@ -58,13 +56,13 @@ class EpochCostTest {
   private final int nodesPerShard;
   private final int messagesMax;
 
-  EpochCostTest(int nodesPerShard, int messagesMax) {
+  EpochCostTest(int nodesPerShard, int gridWidth, int messagesMax) {
     this.nodesPerShard = nodesPerShard;
     this.messagesMax = messagesMax;
     Layout layout =
         new Layout(
             NODES,
-            GRID_WIDTH,
+            gridWidth,
             1,
             1,
             false,
