@@ -183,8 +183,7 @@ final class Asks {
     if (outgoing.isHeld()) {
       release.accept(outgoing);
     } else {
-      outgoing.messageFor(to)
-          .ifPresent(message -> out.send(asker, message));
+      outgoing.messageFor(to).ifPresent(message -> out.send(asker, message));
     }
     return true;
   }
@@ -276,9 +275,7 @@ final class Asks {
   }
 
   private boolean isOfUse(Round round, Stop stop) {
-    return stop.isLast
-        || round.asks.isAwaited
-        || !round.isSentByMate(station.after(round, stop));
+    return stop.isLast || round.asks.isAwaited || !round.isSentByMate(station.after(round, stop));
   }
 
   private void seek(

@@ -4,10 +4,10 @@ import dev.dunlin.core.NodeId;
 import java.util.List;
 
 /**
- * Tells all shards that a round has begun, on the routes where they need that to send their part. On
- * the wide paths, the first messages tell them. But nothing comes down from a relay before the round
- * ends, so a relay calls those whose parts it lacks. A lost call only costs time: the first ask for
- * a part does the same.
+ * Tells all shards that a round has begun, on the routes where they need that to send their part.
+ * On the wide paths, the first messages tell them. But nothing comes down from a relay before the
+ * round ends, so a relay calls those whose parts it lacks. A lost call only costs time: the first
+ * ask for a part does the same.
  */
 final class Calls {
   /** A round's part in this. */

@@ -20,8 +20,8 @@ final class Outgoing {
   private @Nullable Supplier<List<LaneRows>> rows;
 
   /**
-   * By their way, or null for one that was not sealed. Empty until it is packed, and
-   * if nothing is kept.
+   * By their way, or null for one that was not sealed. Empty until it is packed, and if nothing is
+   * kept.
    */
   private byte[][] messages = {};
 
@@ -65,6 +65,8 @@ final class Outgoing {
 
   Optional<byte[]> messageFor(int place) {
     int way = stop.wayEndingAt(place);
-    return way >= 0 && way < messages.length ? Optional.ofNullable(messages[way]) : Optional.empty();
+    return way >= 0 && way < messages.length
+        ? Optional.ofNullable(messages[way])
+        : Optional.empty();
   }
 }

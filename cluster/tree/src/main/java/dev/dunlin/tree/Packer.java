@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Folds a hop's rows, splits them among its ways, and makes their messages. Any thread may call. */
+/**
+ * Folds a hop's rows, splits them among its ways, and makes their messages. Any thread may call.
+ */
 final class Packer {
   /** Hears on the trees' own thread, as a hop is sent. */
   interface Listener {
@@ -33,7 +35,13 @@ final class Packer {
   private final Listener listener;
   private final Folder folder = new Folder();
 
-  Packer(Station station, Crew crew, int shardCount, boolean hasSpares, Trees.Outbox out, Listener listener) {
+  Packer(
+      Station station,
+      Crew crew,
+      int shardCount,
+      boolean hasSpares,
+      Trees.Outbox out,
+      Listener listener) {
     this.station = station;
     this.crew = crew;
     this.shardCount = shardCount;
@@ -88,14 +96,13 @@ final class Packer {
         next == stop.place
             ? Part.of(split.ownFragments())
             : partOf(
-                crew.self,
-                stop,
-                new WireReader(WireWriter.encode(to -> split.write(way, to))));
+                crew.self, stop, new WireReader(WireWriter.encode(to -> split.write(way, to))));
     return () -> {
       if (hasSpares) {
         sendIfFed(crew.othersAt(next), messages[way]);
       }
-      listener.arrive(outgoing.round, station.stop(outgoing.round, next, stop.hop), stop.place, own);
+      listener.arrive(
+          outgoing.round, station.stop(outgoing.round, next, stop.hop), stop.place, own);
     };
   }
 
@@ -110,10 +117,7 @@ final class Packer {
   private byte[] seal(Outgoing outgoing, int way, Split split) {
     Stop stop = outgoing.stop;
     ExchangeMessageName name =
-        ExchangeMessageName.of(
-            outgoing.round,
-            crew.routing,
-stop.hop, stop.place, stop.ways[way]);
+        ExchangeMessageName.of(outgoing.round, crew.routing, stop.hop, stop.place, stop.ways[way]);
     return out.seal(message -> {
       name.write(message);
       split.write(way, message);
@@ -154,8 +158,7 @@ stop.hop, stop.place, stop.ways[way]);
         .orElse(split);
   }
 
-  private Split splitByNextPlace(
-      int route, Stop stop, List<LaneRows> lanes, Scatter scatter) {
+  private Split splitByNextPlace(int route, Stop stop, List<LaneRows> lanes, Scatter scatter) {
     Split split = new Split(stop.buckets, stop.ownWay, scatter);
     for (LaneRows merged : lanes) {
       LaneRows lane = folder.fold(route, stop.hop, merged);

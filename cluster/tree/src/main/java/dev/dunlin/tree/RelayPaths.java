@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The paths on which one place of each row, in a grid of two hops, relays for the whole row. A place
- * sends all its rows up to its relay, the relays exchange them, and each sends its row's down. That
- * takes about three messages for each place, where the {@link WidePaths} take one for each place in
- * its row and column. See journal/relays.md.
+ * The paths on which one place of each row, in a grid of two hops, relays for the whole row. A
+ * place sends all its rows up to its relay, the relays exchange them, and each sends its row's
+ * down. That takes about three messages for each place, where the {@link WidePaths} take one for
+ * each place in its row and column. See journal/relays.md.
  */
 final class RelayPaths implements Paths {
   static final int UP = 0;

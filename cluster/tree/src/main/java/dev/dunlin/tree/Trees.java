@@ -164,7 +164,8 @@ public final class Trees {
     station = new Station(owner, ring, grid);
     rounds = new Rounds(station, this::opened);
     hedges = new Hedges(racing.hedgeMillis(), out, this::release);
-    packer = new Packer(station, crew, owned.size(), ring.roster().hasGuests(), out, new FromPacker());
+    packer =
+        new Packer(station, crew, owned.size(), ring.roster().hasGuests(), out, new FromPacker());
     calls = new Calls(station, crew, out);
     asks = ring.roster().hasGuests() ? new Asks(station, rounds, crew, out, this::release) : null;
   }

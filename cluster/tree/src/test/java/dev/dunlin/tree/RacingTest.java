@@ -5,8 +5,13 @@ import static dev.dunlin.tree.Totals.randomSections;
 import static dev.dunlin.tree.Totals.totals;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Batch;
+import dev.dunlin.core.Column;
+import dev.dunlin.core.Lists;
+import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
+import dev.dunlin.core.WireReader;
 import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
@@ -23,15 +28,9 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.dunlin.core.Batch;
-import dev.dunlin.core.Column;
-import dev.dunlin.core.LongColumn;
-import dev.dunlin.core.Lists;
-import dev.dunlin.core.WireReader;
-
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trees in which each of 11 shards has an owner and two spares. Some places are vacant. */
@@ -227,11 +226,10 @@ class RacingTest {
       sections.forEach(section -> expect(forest, 0, 1, section, expected));
       shard.group().stream()
           .filter(sends)
-          .forEach(
-              runner -> {
-                List<Section> own = isPadded.test(runner) ? padded(sections) : sections;
-                all.add(() -> forest.trees.get(runner).send(shard.id(), 0, 1, own));
-              });
+          .forEach(runner -> {
+            List<Section> own = isPadded.test(runner) ? padded(sections) : sections;
+            all.add(() -> forest.trees.get(runner).send(shard.id(), 0, 1, own));
+          });
     }
     Collections.shuffle(all, random);
     for (Runnable send : all) {

@@ -10,6 +10,7 @@ import java.util.function.DoubleSupplier;
  * what the counts miss.
  *
  * @param cacheBytesMax what the caches of all shards may take together
+ * @param relayedBytesMax what a relay takes from its row of the grid in one round
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
  * @param cacheShare how much of their most the caches may have at present, from 0 to 1. Any thread
  *     may ask
@@ -18,11 +19,15 @@ import java.util.function.DoubleSupplier;
 public record Memory(
     long heapBytes,
     long cacheBytesMax,
+    long relayedBytesMax,
     BooleanSupplier isNearlyFull,
     DoubleSupplier cacheShare,
     RequestMemory requests) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
+
+  /** A relay needs tens of milliseconds to pass so much on. */
+  private static final long RELAYED_BYTES_MAX = 24 << 20;
 
   public Memory(long heapBytes, BooleanSupplier isNearlyFull) {
     this(heapBytes, isNearlyFull, () -> 1);
@@ -32,6 +37,7 @@ public record Memory(
     this(
         heapBytes,
         cacheBytesMax(heapBytes),
+        Math.min(RELAYED_BYTES_MAX, heapBytes / 96),
         isNearlyFull,
         cacheShare,
         new RequestMemory(
@@ -74,7 +80,23 @@ public record Memory(
   /** The same, but with less room for caches. */
   public Memory cachingAtMost(long bytes) {
     return new Memory(
-        heapBytes, Math.min(cacheBytesMax, bytes), isNearlyFull, cacheShare, requests);
+        heapBytes,
+        Math.min(cacheBytesMax, bytes),
+        relayedBytesMax,
+        isNearlyFull,
+        cacheShare,
+        requests);
+  }
+
+  /** Lets tests with few rows move rounds from the relays to the whole grid. */
+  public Memory relayingAtMost(long bytes) {
+    return new Memory(
+        heapBytes,
+        cacheBytesMax,
+        Math.min(relayedBytesMax, bytes),
+        isNearlyFull,
+        cacheShare,
+        requests);
   }
 
   private static long stateBytesMax(long heapBytes) {

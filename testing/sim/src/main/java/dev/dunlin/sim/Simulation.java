@@ -101,6 +101,9 @@ public final class Simulation {
       stage.cluster.foundWithOldRelease();
     }
     limits = Optional.of(new SplittableRandom(~seed)).filter(_ -> seed % 3 == 2);
+    if (seed % 5 < 2) {
+      stage.cluster.limitRelays();
+    }
     if (seed % 2 != 0) {
       stage.cluster.limitCaches(CACHE_BYTES.get(Math.floorMod(seed / 2, CACHE_BYTES.size())));
     }

@@ -24,11 +24,6 @@ public final class Sizing {
   private static final long HEDGE_MILLIS_MIN = 4;
   private static final int HEDGES_IN_SLACK = 20;
 
-  /** In memory. A relay needs tens of milliseconds to pass so much on. */
-  private static final long RELAYED_BYTES_MAX = 24 << 20;
-
-  private static final int RELAYED_PART_OF_BOUND = 16;
-
   private Sizing() {}
 
   /** Of an epoch with inputs, while CPU time is plentiful. */
@@ -56,7 +51,7 @@ public final class Sizing {
         HEDGE_MILLIS_MIN + slackMillis(roster) / HEDGES_IN_SLACK,
         epochMillis(roster),
         memory.congestedBytes() / 2,
- Math.min(RELAYED_BYTES_MAX, memory.exchangeMessagesBytesMax() / RELAYED_PART_OF_BOUND));
+        memory.relayedBytesMax());
   }
 
   /** How much longer an epoch is than in a small cluster. */

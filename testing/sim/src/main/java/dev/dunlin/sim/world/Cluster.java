@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The machines of a run, and all that can be done to them. */
@@ -53,6 +54,7 @@ public final class Cluster {
   private Roster founding;
   private List<Machine> machines = List.of();
   private long cacheBytesMax = Long.MAX_VALUE;
+  private ToLongFunction<Machine> relayedBytesMax = _ -> Long.MAX_VALUE;
   private Consumer<Machine> watcher = _ -> {};
 
   BiConsumer<ShardId, LsmTree.Checkpoint> cutWatcher = (_, _) -> {};
@@ -103,8 +105,18 @@ public final class Cluster {
     cacheBytesMax = bytes;
   }
 
+  /**
+   * Nodes that start from now on find a few rows too many for a relay. Their limits differ, so the
+   * runners of a shard often disagree.
+   */
+  public void limitRelays() {
+    relayedBytesMax = machine -> 100L << Math.floorMod(machine.address().hashCode(), 7);
+  }
+
   Memory memoryOf(Machine machine) {
-    return new Memory(machine.heapBytes(), machine::isHeapNearlyFull).cachingAtMost(cacheBytesMax);
+    return new Memory(machine.heapBytes(), machine::isHeapNearlyFull)
+        .cachingAtMost(cacheBytesMax)
+        .relayingAtMost(relayedBytesMax.applyAsLong(machine));
   }
 
   public Scheduler scheduler() {

@@ -1,0 +1,54 @@
+# Relays
+
+## The problem
+
+With [spares](terms-that-outlive-owners.md), an owner sends each hop to all three runners of every place in its row and column. That is 37 frames a round among 40 shards, and 57 among 266, five times in each epoch.
+On [120 real nodes](where-the-time-goes.md) the event loop was a node's largest thread, at 0.16 cores on an owner and 0.11 on a spare. Sockets, TLS and `epoll` took 43% of it.
+A machine was also 13% busier than its nodes' threads explain, which we put down to its tunnel. So the machines were full, and epochs grew to 150 ms or more.
+
+The rows are few. We counted what one shard sends in 100 ms, at 5,600 events/s under the 3,000 views:
+
+| round | KB |
+|---|---|
+| the writes and the barrier | about 35 |
+| the first exchanges | about 45 |
+| the second, the third, and the feeds | 5 to 8 each |
+
+Split 17 ways, most messages hold a few hundred bytes. The floor is one frame out of each shard and one into each runner: 4 for a shard and round.
+
+## The options
+
+Frames are counted for each shard and round among 266 shards, with each sender's word to its own spares.
+
+| option | frames | hops | verdict |
+|---|---|---|---|
+| The grid of 7 × 7 × 6 | 57 | 3 | What we had |
+| A grid of 17 × 16 | 97 | 2 | Kept for large rounds. It has the relays' links, so none has to be opened for them |
+| Only owners exchange, and each passes the result to its spares | 19 | 4 | Argued. A spare cannot tell a stalled owner from a slow round, and among 266 owners some are always collecting garbage |
+| One relay for all | 8 | 2 | Argued. It would pass on 12 MB three times in each round |
+| **One relay for each row, in turns** | **11** | 3 | Built. It passes on about 0.7 MB |
+| The same with fixed relays | 11 | 3 | Argued. Fewer links, but 16 nodes would need a third of a core more than the rest |
+
+## Choices
+
+**Large rounds fall back on the grid.** A backfill's step or a flood would put 17 shards' rows on one node. We looked for a way to agree on the paths beforehand, and found none: the runners of a shard choose rows or partial sums each for itself, so they differ on the size.
+So both ways carry the whole round, and nobody has to agree. A shard with a large part just begins on the grid, and its messages draw the others in.
+
+**Relays call.** On the grid, the first hop of a barrier told a shard's neighbours to close. With relays an idle shard would hear nothing, and would close after 1 to 3 s. The calls cost about half a round's frames in each epoch.
+
+**All routes have the same relays in an epoch,** so that the rounds of one depth share their frames.
+
+## Wrong guesses
+
+An owner's round used to wait for its own part, since that part never left the node. With a relay it can end first, on the part of a spare. Five cases of `LatenessTest` failed on that, until owners held such rows as spares do.
+
+## What it gains
+
+`EpochCostTest` has 216 nodes with no view, so two rounds in an epoch. Its counts include the log, the guests and the pings.
+
+| for each node and epoch | messages | frames |
+|---|---|---|
+| three hops on the grid | 50.9 | 45.7 |
+| relays | 25.7 | 22.8 |
+
+Among 798 simulated nodes with a view three exchanges deep, a node sends 35 frames in an epoch.
