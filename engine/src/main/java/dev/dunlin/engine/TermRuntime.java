@@ -423,7 +423,8 @@ final class TermRuntime implements LocalShards.Listener {
     if (Renumbering.isDue(seat.roster, numbering())) {
       return;
     }
-    if (owner != null && epoch > localShards.catalogHistory().current()) {
+    // A promotion ends the rounds that the spare had held back, before it has an owner's parts.
+    if (owner == null ? standIn == null : epoch > localShards.catalogHistory().current()) {
       earlyFeeds.add(new Step.Delivery(epoch, route, sections));
     } else if (owner != null) {
       owner.fed(route, epoch, sections);

@@ -73,6 +73,7 @@ final class Packer {
     return () -> {
       if (hasSpares) {
         outgoing.keep(messages);
+        outgoing.round.shrinkOwnTo(outgoing.encoded);
         listener.kept(outgoing.round);
       }
       sends.forEach(Runnable::run);
@@ -118,10 +119,18 @@ final class Packer {
     Stop stop = outgoing.stop;
     ExchangeMessageName name =
         ExchangeMessageName.of(outgoing.round, crew.routing, stop.hop, stop.place, stop.ways[way]);
-    return out.seal(message -> {
+    int[] body = new int[2];
+    byte[] sealed = out.seal(message -> {
       name.write(message);
+      body[0] = message.size();
       split.write(way, message);
+      body[1] = message.size();
     });
+    if (stop.goesUp() && way == 0) {
+      outgoing.encoded =
+          new Part.Encoded(crew.self, new WireReader(sealed, body[0], body[1] - body[0]), 0);
+    }
+    return sealed;
   }
 
   Part partOf(NodeId sender, Stop stop, WireReader body) {

@@ -86,11 +86,18 @@ final class Round {
     return sentByMate.get(stop.number);
   }
 
+  /** Takes the same rows in a smaller form, if there is one. */
+  void shrinkOwnTo(@Nullable Part encoded) {
+    if (own != null && encoded != null) {
+      own = List.of(encoded);
+    }
+  }
+
+  /** Its own part shares its memory with what goes up to the relay. */
   long keptBytes() {
-    long bytes = own == null ? 0 : ownBytes;
+    long bytes = 0;
     for (Outgoing outgoing : outgoings) {
-      boolean isOwn = own != null && outgoing != null && outgoing.isHeld() && outgoing.stop.isFirst;
-      bytes += outgoing == null || isOwn ? 0 : outgoing.bytes();
+      bytes += outgoing == null ? 0 : outgoing.bytes();
     }
     return bytes;
   }

@@ -213,9 +213,7 @@ public final class Trees {
       check(mayRepeat || rounds.isForgotten(epoch), "a shard sent in a finished epoch");
       return;
     }
-    if (epoch <= missedThrough) {
-      requireNonNull(asks).askAtOnce(round);
-    }
+    askIfMissed(round);
     Cover leaf = round.leaf(owned.size());
     boolean first = leaf.add(requireNonNull(owned.get(source)), Part.ofSections(sections));
     check(first || mayRepeat, "a shard sent twice on route %d in epoch %d", route, epoch);
@@ -234,6 +232,12 @@ public final class Trees {
         forward(round, station.stopsOf(round).getFirst(), own);
         calls.begunHere(round);
       }
+    }
+  }
+
+  private void askIfMissed(Round round) {
+    if (round.epoch() <= missedThrough) {
+      requireNonNull(asks).askAtOnce(round);
     }
   }
 
@@ -277,7 +281,10 @@ public final class Trees {
         asks.answer(from, names);
       }
       case ExchangeMessageName.GONE -> asks.noteGone(from, readNames(message));
-      case ExchangeMessageName.WIDEN -> heed(name, this::widen);
+      case ExchangeMessageName.WIDEN -> heed(name, round -> {
+        widen(round);
+        askIfMissed(round);
+      });
       case ExchangeMessageName.CALL -> heed(name, round -> calls.called(round, name.from()));
       default -> throw new MalformedException("a parcel is of an unknown kind");
     }
