@@ -45,7 +45,6 @@ final class Asks {
     long countedBytes;
   }
 
-
   private static final long PAUSE_MILLIS_MAX = 750;
 
   /** What a new owner lacks may still be on its way from the last one. */
@@ -308,7 +307,8 @@ final class Asks {
 
   private void dropOld() {
     while (!kept.isEmpty()
-        && (keptBytes > crew.racing.keptBytesMax() || rounds.isForgotten(kept.getFirst().epoch()))) {
+        && (keptBytes > crew.racing.keptBytesMax()
+            || rounds.isForgotten(kept.getFirst().epoch()))) {
       Round round = kept.removeFirst();
       keptBytes -= round.asks.countedBytes;
       rounds.finish(round);

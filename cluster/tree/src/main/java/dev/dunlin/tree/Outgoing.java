@@ -27,7 +27,9 @@ final class Outgoing {
 
   private long bytes;
 
-  /** On the way up to a relay, all its rows again, once it is packed. They share a message's bytes. */
+  /**
+   * On the way up to a relay, all its rows again, once it is packed. They share a message's bytes.
+   */
   @Nullable Part encoded;
 
   Outgoing(Round round, Stop stop, List<Part> parts, long nowMillis) {

@@ -120,12 +120,13 @@ final class Packer {
     ExchangeMessageName name =
         ExchangeMessageName.of(outgoing.round, crew.routing, stop.hop, stop.place, stop.ways[way]);
     int[] body = new int[2];
-    byte[] sealed = out.seal(message -> {
-      name.write(message);
-      body[0] = message.size();
-      split.write(way, message);
-      body[1] = message.size();
-    });
+    byte[] sealed =
+        out.seal(message -> {
+          name.write(message);
+          body[0] = message.size();
+          split.write(way, message);
+          body[1] = message.size();
+        });
     if (stop.goesUp() && way == 0) {
       outgoing.encoded =
           new Part.Encoded(crew.self, new WireReader(sealed, body[0], body[1] - body[0]), 0);

@@ -281,10 +281,13 @@ public final class Trees {
         asks.answer(from, names);
       }
       case ExchangeMessageName.GONE -> asks.noteGone(from, readNames(message));
-      case ExchangeMessageName.WIDEN -> heed(name, round -> {
-        widen(round);
-        askIfMissed(round);
-      });
+      case ExchangeMessageName.WIDEN ->
+          heed(
+              name,
+              round -> {
+                widen(round);
+                askIfMissed(round);
+              });
       case ExchangeMessageName.CALL -> heed(name, round -> calls.called(round, name.from()));
       default -> throw new MalformedException("a parcel is of an unknown kind");
     }

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Trees in which each of 11 shards has an owner and two spares. Some places are vacant. */
 class RacingTest {
   private static final int NODES = 33;
-  private static final long KEPT_MILLIS = 8_000;
+  private static final long MENDING_MILLIS = 7_800;
 
   private final Random random = new Random(1);
   private final Map<Cell, Long> expected = new HashMap<>();
@@ -74,7 +74,7 @@ class RacingTest {
     runRound(forest, _ -> true);
     forest.runFor(100, random);
     forest.isLost = _ -> false;
-    forest.runFor(KEPT_MILLIS - 200, random);
+    forest.runFor(MENDING_MILLIS, random);
 
     requireDelivered(forest, forest.trees.keySet());
     assertThat(forest.stranded).isEmpty();
@@ -118,7 +118,10 @@ class RacingTest {
     Shard shard = forest.roster.shards().getFirst();
     forest.isLost = message -> shard.group().contains(message.to());
     runRound(forest, _ -> true);
-    forest.runFor(KEPT_MILLIS + 200, random);
+    forest.runFor(200, random);
+    forest.trees.keySet().stream()
+        .filter(runner -> !shard.group().contains(runner))
+        .forEach(runner -> forest.trees.get(runner).forgetBefore(2));
     forest.isLost = _ -> false;
     forest.runFor(2_000, random);
 
@@ -169,7 +172,7 @@ class RacingTest {
     runRound(forest, live::contains);
     forest.runFor(100, random);
     forest.isLost = message -> !live.contains(message.to());
-    forest.runFor(KEPT_MILLIS - 200, random);
+    forest.runFor(MENDING_MILLIS, random);
 
     requireDelivered(forest, live);
     assertThat(forest.stranded).isEmpty();
