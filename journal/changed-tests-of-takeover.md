@@ -41,7 +41,7 @@ A needless term after a promotion, such as [real nodes showed](terms-that-outliv
 | `LatenessTest` | Stricter. Five of the owner's rows have lower bounds, as 110 ms for 1,500 in a freeze. No bound rose, and ten cases are new |
 | The other cases of `SparesTest` | The old ones are unchanged. Three new ones had their loads raised as the thresholds rose. One of those now allows 50 s for a hand-over, not 35, since an owner first waits for 20 s |
 | `CrashTest` | It gained takeovers, a check of the proof of the lead, and a demand for just one leader |
-| `TreesTest`, two deleted cases of spares | `RacingTest` checks the same totals under more faults, though only with one shard for each owner |
+| `TreesTest`, two deleted cases of spares | `RacingTest` checks the same totals under more faults, though at first only with one shard for each owner. It now has owners of two and three shards too |
 | `CorrectionsTest`, `DebeziumRefusalsTest`, `UpstreamChecksTest` | Their MySQL events gained a place in the log, as real ones have. The assertions are the same, and a new case checks the stall without one |
 | `repeat_brings_a_deleted_row_back.py` | Deleted, since the bug is fixed. `DebeziumRepeatsTest` has the same scene, and real events |
 | `WithoutEpollTest` | The same assertions. Its lone founder used to end while the test looked for its port |

@@ -49,9 +49,11 @@ All 56 cases took 19 minutes on four cores, four at a time, beside other work. T
 
 `debezium_source_crawls_once_it_goes_on_alone` asserts a speed, so its two cases stay out.
 
+A second run of all had one failure. In `family_under_faults`, the sources read a sixth as fast as the test wrote, and had not caught up 90 s after the last write. No version was torn. That is an assertion of speed too, so it stays out.
+
 ### A failure that was no flake
 
 `LatenessTest` failed once in a whole run, at `26df372a1`, and passed later. That looked as if the simulator were not deterministic.
-At that commit the case fails in six runs of six, in three JVMs, each with a longest wait of 195 ms and the same last microsecond. At a later one, four runs all gave 81 ms. So the code had changed between the two whole runs, and nothing else.
+At that commit the case fails in six runs of six, in three JVMs, each with a longest wait of 195 ms and the same last microsecond. At a later one, four runs all gave 81 ms. So the code had changed between the two whole runs, and nothing else. Nine seeds with guests, three of them with takeovers, also had the same fingerprints in two JVMs.
 
 The meters' clock was left alone. It is already a parameter, `MeterHost`, which reads 0 in the simulator. `CarelessTest` uses the real one, since that is what it tests.

@@ -24,18 +24,21 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trees in which each of 11 shards has an owner and two spares. Some places are vacant. */
 class RacingTest {
   private static final int NODES = 33;
+  private static final int CROWDED_SHARDS = 9;
   private static final long MENDING_MILLIS = 7_800;
 
   private final Random random = new Random(1);
@@ -110,6 +113,51 @@ class RacingTest {
     forest.runFor(1_000, random);
 
     requireDelivered(forest, forest.trees.keySet());
+  }
+
+  /** The spares of such an owner each run one of its shards, so they can never send for it. */
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 2", "3, 3", "4, 3", "32, 2", "32, 3"})
+  void sparesOfAnOwnerOfSeveralShardsGetAllThatItGets(int width, int shardsPerOwner) {
+    Forest forest = new Forest(crowded(rosterOf(width), shardsPerOwner));
+    runRound(forest, _ -> true);
+    forest.runFor(200, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    requireSparesAgree(forest, forest.roster.shards());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 2", "3, 3", "4, 3", "32, 2", "32, 3"})
+  void ownersOfSeveralShardsNeedNoSpare(int width, int shardsPerOwner) {
+    Forest forest = new Forest(crowded(rosterOf(width), shardsPerOwner));
+    List<NodeId> owners = forest.owners();
+    forest.isLost =
+        message ->
+            !owners.containsAll(List.of(message.from(), message.to())) && random.nextBoolean();
+    runRound(forest, _ -> true);
+    forest.drain(random);
+    requireDelivered(forest, owners);
+
+    forest.runFor(100, random);
+    forest.isLost = _ -> false;
+    forest.runFor(MENDING_MILLIS, random);
+    requireSparesAgree(forest, forest.roster.shards());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 2", "3, 3", "4, 3", "32, 2", "32, 3"})
+  void sparesStandInBesideOwnersOfSeveralShards(int width, int shardsPerOwner) {
+    Forest forest = new Forest(crowded(rosterOf(width), shardsPerOwner));
+    NodeId frozen = forest.roster.shards().getLast().owner();
+    List<NodeId> live =
+        forest.trees.keySet().stream().filter(node -> !node.equals(frozen)).toList();
+    forest.isLost = message -> message.to().equals(frozen);
+    runRound(forest, live::contains);
+    forest.runFor(Forest.RACING.askMillis() - 1, random);
+
+    requireDelivered(forest, live);
+    requireSparesAgree(forest, forest.roster.shards().subList(0, CROWDED_SHARDS));
   }
 
   @Test
@@ -219,6 +267,42 @@ class RacingTest {
         new Roster(1, 2, members, founded.shards(), width, false, nodes)
             .foundedAs(1, founded.large());
     return Terms.assign(founded, started, List.of());
+  }
+
+  /** The first shards go to fewer owners, as after failures. The others keep their own. */
+  private static Roster crowded(Roster roster, int shardsPerOwner) {
+    List<Shard> shards = new ArrayList<>(roster.shards());
+    for (int i = 0; i < CROWDED_SHARDS; i++) {
+      Shard shard = shards.get(i);
+      List<NodeId> group = new ArrayList<>(shard.group());
+      group.set(0, shards.get(i - i % shardsPerOwner).owner());
+      shards.set(
+          i,
+          new Shard(
+              shard.id(),
+              shard.first(),
+              shard.last(),
+              group,
+              group,
+              List.of(),
+              Optional.empty(),
+              true));
+    }
+    Roster next =
+        new Roster(1, 3, roster.members(), shards, roster.gridWidth(), false, NODES)
+            .foundedAs(1, roster.large());
+    return Terms.assign(roster, next, List.of());
+  }
+
+  private static void requireSparesAgree(Forest forest, List<Shard> shards) {
+    for (Shard shard : shards) {
+      Forest.Key owners = new Forest.Key(shard.owner(), 0, 1);
+      assertThat(shard.group())
+          .map(runner -> forest.delivered.get(new Forest.Key(runner, 0, 1)))
+          .doesNotContainNull()
+          .map(delivery -> totals(forest, Map.of(owners, delivery)))
+          .containsOnly(totals(forest, Map.of(owners, forest.delivered.get(owners))));
+    }
   }
 
   /** Has some runners send one round, in any order. */
