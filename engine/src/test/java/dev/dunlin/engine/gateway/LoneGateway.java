@@ -8,15 +8,14 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.ShardId;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
+import dev.dunlin.engine.Blanks;
 import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
-import dev.dunlin.engine.machine.catalog.CatalogStateMachine;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
 import dev.dunlin.engine.machine.protocol.Command;
@@ -54,19 +53,7 @@ final class LoneGateway implements Cluster, Loop {
   final GatewayContext gatewayContext;
   long finished;
   long versionWithAllSaved;
-  final CatalogHistory history =
-      new CatalogHistory(
-          new CatalogStateMachine.Listener() {
-            @Override
-            public void defined(long ticket, long version, boolean changed) {}
-
-            @Override
-            public void rejected(long ticket, SqlException error) {}
-
-            @Override
-            public void applied(List<Command.ControlRecord> controlRecords, long version) {}
-          },
-          0);
+  final CatalogHistory history = Blanks.history();
 
   LoneGateway() {
     Memory memory = new Memory(1L << 30, () -> false);

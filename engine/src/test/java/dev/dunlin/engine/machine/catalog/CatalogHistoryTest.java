@@ -10,9 +10,9 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.Blanks;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.plan.Definition;
@@ -40,7 +40,7 @@ class CatalogHistoryTest {
   private static final int TABLES = 4;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final CatalogHistory catalogHistory = newLedger();
+  private final CatalogHistory catalogHistory = Blanks.history();
   private final SortedMap<Long, List<Batch>> saved = new TreeMap<>();
   private long cut;
   private int definitions;
@@ -49,7 +49,7 @@ class CatalogHistoryTest {
   @Test
   void aLedgerThatCatchesUpFromAnyEpochGoesOnAsOneThatMissedNothing() {
     catalogSnapshots = true;
-    CatalogHistory follower = newLedger();
+    CatalogHistory follower = Blanks.history();
     for (int cuts = 0; cuts < 300; cuts++) {
       long after = cut;
       boolean isLevel = follower.current() == catalogHistory.current();
@@ -59,7 +59,7 @@ class CatalogHistoryTest {
       if (heard >= words.size()) {
         assertThat(follower.save(after, cut)).isEqualTo(catalogHistory.save(after, cut));
       } else if (random.nextBoolean()) {
-        follower = random.nextInt(4) == 0 ? newLedger() : follower;
+        follower = random.nextInt(4) == 0 ? Blanks.history() : follower;
         follower.catchUp(saved, cut);
         assertThat(follower.isCut(cut + 1)).isEqualTo(catalogHistory.isCut(cut + 1));
         for (long epoch = cut; epoch <= cut + 1; epoch++) {
@@ -88,7 +88,7 @@ class CatalogHistoryTest {
     assertThat(catalogHistory.epochCatalog().recapped()).isEqualTo(logged + 1);
 
     runToCut(true);
-    CatalogHistory follower = newLedger();
+    CatalogHistory follower = Blanks.history();
     follower.catchUp(saved, cut);
     assertThat(follower.epochCatalog().catalog().level()).isEqualTo(Level.V6);
   }
@@ -116,13 +116,13 @@ class CatalogHistoryTest {
 
   @Test
   void aHistoryThatWasLoadedOnAnotherThreadPassesOnTheBarrierOfItsCut() {
-    CatalogHistory guest = newLedger();
+    CatalogHistory guest = Blanks.history();
     close(new Command.Cut());
     guest.close(catalogHistory.barrierOf(1).orElseThrow());
     close(access(new AccessChange.SetUser(true, "ann", Optional.empty(), Set.of(), Set.of())));
     keep(catalogHistory.save(0, 2));
 
-    CatalogHistory host = newLedger();
+    CatalogHistory host = Blanks.history();
     CatalogHistory draft = host.draft();
     draft.catchUp(saved, 2);
     host.takeOver(draft);
@@ -133,7 +133,7 @@ class CatalogHistoryTest {
 
   @Test
   void aNodeThatHasMissedAControlRecordStops() {
-    CatalogHistory guest = newLedger();
+    CatalogHistory guest = Blanks.history();
     close(access(new AccessChange.SetUser(true, "ann", Optional.empty(), Set.of(), Set.of())));
     guest.close(List.of());
     close(new Command.Clock(1));
@@ -177,7 +177,7 @@ class CatalogHistoryTest {
         .removeIf(
             store -> !CatalogHistory.isLive(store, catalogHistory.rulesAt(cut).orElseThrow()));
     assertThat(CatalogDelta.read(sum(), CatalogDelta.Part.LASTING)).isEmpty();
-    CatalogHistory follower = newLedger();
+    CatalogHistory follower = Blanks.history();
     follower.catchUp(saved, cut);
     assertThat(follower.epochCatalog().catalog().relations())
         .isNotEmpty()
@@ -289,20 +289,5 @@ class CatalogHistoryTest {
         random.nextLong(),
         relations.get(random.nextInt(relations.size())).id(),
         List.of(Command.Interest.values()).get(random.nextInt(3)));
-  }
-
-  private static CatalogHistory newLedger() {
-    return new CatalogHistory(
-        new CatalogStateMachine.Listener() {
-          @Override
-          public void defined(long ticket, long version, boolean changed) {}
-
-          @Override
-          public void rejected(long ticket, SqlException error) {}
-
-          @Override
-          public void applied(List<Command.ControlRecord> controlRecords, long version) {}
-        },
-        0);
   }
 }

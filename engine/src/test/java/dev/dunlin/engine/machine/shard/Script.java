@@ -7,14 +7,13 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.SqlException;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.RandomPlans;
 import dev.dunlin.dataflow.Scan;
+import dev.dunlin.engine.Blanks;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
-import dev.dunlin.engine.machine.catalog.CatalogStateMachine;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
 import dev.dunlin.engine.machine.catalog.ViewChange;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
@@ -45,7 +44,7 @@ final class Script {
   private final List<List<List<byte[]>>> writes = new ArrayList<>();
 
   private final List<List<Bytes>> notices = new ArrayList<>();
-  private final CatalogHistory catalogHistory = emptyLedger();
+  private final CatalogHistory catalogHistory = Blanks.history();
   private List<Bytes> openNotices = new ArrayList<>();
   private long nextTicket = 1;
 
@@ -108,7 +107,7 @@ final class Script {
 
   /** All the epochs' rules, with plans of their own, as another node would have them. */
   CatalogHistory newLedger() {
-    CatalogHistory fresh = emptyLedger();
+    CatalogHistory fresh = Blanks.history();
     notices.forEach(fresh::close);
     return fresh;
   }
@@ -255,20 +254,5 @@ final class Script {
     return IntStream.range(0, types.size())
         .mapToObj(c -> new Field("c" + c, types.get(c), true))
         .toList();
-  }
-
-  private static CatalogHistory emptyLedger() {
-    return new CatalogHistory(
-        new CatalogStateMachine.Listener() {
-          @Override
-          public void defined(long ticket, long version, boolean changed) {}
-
-          @Override
-          public void rejected(long ticket, SqlException error) {}
-
-          @Override
-          public void applied(List<Command.ControlRecord> controlRecords, long version) {}
-        },
-        0);
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.Blanks;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.log.Entry;
 import dev.dunlin.overlay.Shard;
@@ -14,22 +14,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The steps with which a routing term begins. */
 class ResumingTest {
-  private static final Shard WHOLE =
-      new Shard(
-          new ShardId(1),
-          Long.MIN_VALUE,
-          Long.MAX_VALUE,
-          List.of(),
-          List.of(),
-          List.of(),
-          Optional.empty(),
-          true);
+  private static final Shard WHOLE = Blanks.SHARD;
   private static final byte[] CUT = new Command.Cut().encode();
 
   private record Report(long safeCut, long finished, long current, long openEpoch, long lastCut) {

@@ -3,7 +3,7 @@ package dev.dunlin.engine.replica.resident;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.dunlin.core.ShardId;
+import dev.dunlin.engine.Blanks;
 import dev.dunlin.engine.machine.shard.CacheBudget;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.machine.shard.WorkerThread;
@@ -11,7 +11,6 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.SegmentSettings;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
@@ -38,16 +37,7 @@ class LocalShardTest {
 
   @SuppressWarnings("NullAway") // The worker never runs, and takes no step.
   private static LocalShard newShard() {
-    Shard shard =
-        new Shard(
-            new ShardId(1),
-            Long.MIN_VALUE,
-            Long.MAX_VALUE,
-            List.of(),
-            List.of(),
-            List.of(),
-            Optional.empty(),
-            true);
+    Shard shard = Blanks.SHARD;
     Executor idle = _ -> {};
     ShardWorker worker =
         new ShardWorker(

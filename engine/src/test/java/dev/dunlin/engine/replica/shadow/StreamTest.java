@@ -8,30 +8,20 @@ import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
-import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
+import dev.dunlin.engine.Blanks;
 import dev.dunlin.engine.machine.protocol.Forwarded;
 import dev.dunlin.engine.replica.resident.Step;
 import dev.dunlin.overlay.Shard;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The two ends of a shadow's stream. The owner has closed epoch 10 when it begins. */
 class StreamTest {
-  private static final Shard WHOLE =
-      new Shard(
-          new ShardId(1),
-          Long.MIN_VALUE,
-          Long.MAX_VALUE,
-          List.of(),
-          List.of(),
-          List.of(),
-          Optional.empty(),
-          true);
+  private static final Shard WHOLE = Blanks.SHARD;
 
   private final Mirror mirror = new Mirror(WHOLE, 1, 2, 10);
   private final FrameOrder frames = new FrameOrder();
