@@ -109,7 +109,8 @@ final class ProposalQueue {
           new Case(evidence.facts(List.of()), evidence.ailing(), drafter.toRest(view.roster));
       if (!current.equals(judged)) {
         judged = current;
-        boolean changes = drafter.draft(view.roster, evidence, List.of()).isPresent();
+        // A failure changes the roster for certain, and each further accuser changes the case.
+boolean changes = !current.facts().down().isEmpty() || drafter.draft(view.roster, evidence, List.of()).isPresent();
         wantedMillis = changes ? Math.min(wantedMillis, now) : Self.NEVER;
       }
     }

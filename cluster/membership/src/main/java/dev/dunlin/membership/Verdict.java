@@ -1,5 +1,7 @@
 package dev.dunlin.membership;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
@@ -34,11 +36,7 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
       String byMachine,
       NodeId about,
       String aboutMachine,
-      ChangeRequest.Trouble trouble) {
-    boolean involves(NodeId node) {
-      return by.equals(node) || about.equals(node);
-    }
-  }
+      ChangeRequest.Trouble trouble) {}
 
   /**
    * @param changeRequests those of the processes that the roster names
@@ -66,31 +64,45 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
     List<NodeId> down = new ArrayList<>();
     boolean isContested = false;
     while (true) {
-      Optional<NodeId> accused = mostAccused(charges);
-      Optional<NodeId> found = accused.or(() -> worstEnd(charges, changeRequests.keySet()));
+      List<NodeId> found = mostAccused(charges);
       if (found.isEmpty()) {
-        return new Verdict(down, !charges.isEmpty(), isContested);
+        found = worstEnd(charges, changeRequests.keySet()).stream().toList();
+        if (found.isEmpty()) {
+          return new Verdict(down, !charges.isEmpty(), isContested);
+        }
+        isContested = true;
       }
-      isContested |= accused.isEmpty();
-      down.add(found.get());
+      down.addAll(found);
       // A node that is deaf accuses everyone, so its word goes with it.
-      charges.removeIf(charge -> charge.involves(found.get()));
+      Set<NodeId> gone = Set.copyOf(found);
+      charges.removeIf(charge -> gone.contains(charge.by()) || gone.contains(charge.about()));
     }
-  }
-
-  private static Optional<NodeId> mostAccused(List<Charge> charges) {
-    Map<NodeId, Set<String>> machines = new TreeMap<>();
-    for (Charge charge : charges) {
-      if (charge.trouble() != ChangeRequest.Trouble.LATE) {
-        machines.computeIfAbsent(charge.about(), _ -> new TreeSet<>()).add(charge.byMachine());
-      }
-    }
-    Map<NodeId, Integer> accusers = new TreeMap<>();
-    machines.forEach((node, accusing) -> accusers.put(node, accusing.size()));
-    return highest(accusers).filter(node -> accusers.getOrDefault(node, 0) >= ACCUSERS_MIN);
   }
 
   /**
+   * Those with enough accusers, the most accused first, up to one that accuses others itself. Dead
+   * nodes accuse nobody, so one count finds dozens of them among thousands of charges.
+   */
+  private static List<NodeId> mostAccused(List<Charge> charges) {
+    Map<NodeId, Set<String>> machines = new TreeMap<>();
+    Set<NodeId> accusers = new HashSet<>();
+    for (Charge charge : charges) {
+      if (charge.trouble() != ChangeRequest.Trouble.LATE) {
+        machines.computeIfAbsent(charge.about(), _ -> new HashSet<>()).add(charge.byMachine());
+        accusers.add(charge.by());
+      }
+    }
+    List<NodeId> accused =
+        machines.entrySet().stream()
+            .filter(entry -> entry.getValue().size() >= ACCUSERS_MIN)
+            .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
+            .map(Map.Entry::getKey)
+            .toList();
+    long silentCount = accused.stream().takeWhile(node -> !accusers.contains(node)).count();
+    return accused.stream().limit(silentCount + 1).toList();
+  }
+
+/**
    * Of the links that stay broken, an end that has not been heard from, or else the one with most
    * such links. But the end whose machine has trouble with fewer others is never at fault.
    */
