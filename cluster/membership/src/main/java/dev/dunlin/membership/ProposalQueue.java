@@ -110,7 +110,9 @@ final class ProposalQueue {
       if (!current.equals(judged)) {
         judged = current;
         // A failure changes the roster for certain, and each further accuser changes the case.
-boolean changes = !current.facts().down().isEmpty() || drafter.draft(view.roster, evidence, List.of()).isPresent();
+        boolean changes =
+            !current.facts().down().isEmpty()
+                || drafter.draft(view.roster, evidence, List.of()).isPresent();
         wantedMillis = changes ? Math.min(wantedMillis, now) : Self.NEVER;
       }
     }

@@ -121,11 +121,14 @@ final class Proposer {
       Optional<AcceptorState.Vote> vote = promise.acceptorState().vote();
       Ballot highest = preparing.highest.map(AcceptorState.Vote::ballot).orElse(Ballot.NONE);
       if (vote.isPresent() && vote.get().ballot().isAbove(highest)) {
-        preparing.highest = vote; }
-// While it has second thoughts, hundreds more may answer, and each would weigh all requests.
-if (preparing.enoughMillis == Self.NEVER || !view.voteRouter.usesGrid() || preparing.promises.hasAll()) {
-  proposeIfReady(preparing);
-}
+        preparing.highest = vote;
+      }
+      // While it has second thoughts, hundreds more may answer, and each would weigh all requests.
+      if (preparing.enoughMillis == Self.NEVER
+          || !view.voteRouter.usesGrid()
+          || preparing.promises.hasAll()) {
+        proposeIfReady(preparing);
+      }
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.dunlin.membership;
 
-import java.util.Comparator;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,7 +102,7 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
     return accused.stream().limit(silentCount + 1).toList();
   }
 
-/**
+  /**
    * Of the links that stay broken, an end that has not been heard from, or else the one with most
    * such links. But the end whose machine has trouble with fewer others is never at fault.
    */

@@ -1,6 +1,7 @@
 package dev.dunlin.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,26 +39,27 @@ class LargeStartTest {
   }
 
   /** On 800 nodes a draft takes 100 ms, so each one more delays the vote. */
-@Test
-void manyDeathsAtOnceTakeFewDrafts() {
-  World world = new World(6, 2 * HOSTS);
-  int[] draftCount = {0};
-  world.placement = (roster, facts) -> {
-    draftCount[0] += facts.down().isEmpty() ? 0 : 1;
-    return SimplePlacement.next(roster, facts);
-  };
-  world.hosts.forEach(Host::start);
-  world.await(10_000, () -> !world.rosters.isEmpty() && world.isWhole());
-  long first = world.newest().number();
+  @Test
+  void manyDeathsAtOnceTakeFewDrafts() {
+    World world = new World(6, 2 * HOSTS);
+    int[] draftCount = {0};
+    world.placement =
+        (roster, facts) -> {
+          draftCount[0] += facts.down().isEmpty() ? 0 : 1;
+          return SimplePlacement.next(roster, facts);
+        };
+    world.hosts.forEach(Host::start);
+    world.await(10_000, () -> !world.rosters.isEmpty() && world.isWhole());
+    long first = world.newest().number();
 
-  List<Host> killed = world.pick(14);
-  killed.forEach(host -> world.after(world.random.nextInt(200), host::kill));
-  world.await(5_000, () -> killed.stream().noneMatch(world::isUp));
+    List<Host> killed = world.pick(14);
+    killed.forEach(host -> world.after(world.random.nextInt(200), host::kill));
+    world.await(5_000, () -> killed.stream().noneMatch(world::isUp));
 
-  assertThat(draftCount[0]).isBetween(1, (int) (world.newest().number() - first));
-}
+    assertThat(draftCount[0]).isBetween(1, (int) (world.newest().number() - first));
+  }
 
-@Test
+  @Test
   void afterTheStartEvenANewProcessIsJudgedQuickly() {
     World world = World.running(3, HOSTS);
     world.assertStill(11_000);

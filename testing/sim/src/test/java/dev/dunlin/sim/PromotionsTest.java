@@ -2,6 +2,7 @@ package dev.dunlin.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.NodeId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -9,6 +10,7 @@ import dev.dunlin.sim.check.CutAudit;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.NodeProcess;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,31 @@ class PromotionsTest {
                 () -> home.database().status().version() > version + 20, 10 * SECOND))
         .isTrue();
     assertThat(standby.progress().get(shard().id())).isLessThan(version);
+  }
+
+  @Test
+  void aStandInThatLagsDeclinesNoWriteThatTheOtherSpareCanJudge() {
+    NodeId first = Collections.min(shard().group().subList(1, 3));
+    cluster.machine(roster(), first).process().orElseThrow().stallWorkers(4 * SECOND);
+    console.scheduler.runFor(2 * SECOND);
+    long sinceMicros = console.scheduler.nowMicros();
+
+    owner.collectGarbage(600);
+    console.scheduler.runFor(SECOND);
+
+    assertThat(longestWaitSince(sinceMicros)).isLessThan(200);
+  }
+
+  @Test
+  void aNodeThatReturnsToABusyMachineRunsNoSpareUntilItsShardHasNoOther() {
+    kill(third);
+    third.machine().setLoad(0.8);
+    cluster.start(third.machine());
+    NodeProcess returned = third.machine().process().orElseThrow();
+    assertThat(console.scheduler.poll(() -> runsAShard(returned), 6 * SECOND)).isFalse();
+
+    kill(standby);
+    assertThat(console.scheduler.poll(() -> runsAShard(returned), 6 * SECOND)).isTrue();
   }
 
   @Test

@@ -295,11 +295,12 @@ public final class Epochs {
     return spare != null && isActive && isLive() && replicas.isSpareRunning();
   }
 
-  /** Whether a shard would judge an epoch's rows with no long wait. */
+  /** Whether some runner of a shard would judge an epoch's rows with no long wait. */
   private boolean judgesSoon(ShardId shard, long epoch) {
     boolean hasRunAsSpare = spare == null ? isPromoted : replicas.isSpareRunning();
     return (replay != null && replay.hasReplayedBefore(shard, epoch))
-        || (hasRunAsSpare && !pace.isBehind(epoch - localShards.localShard(shard).closed()));
+        || (hasRunAsSpare && !pace.isBehind(epoch - localShards.localShard(shard).closed()))
+        || spares.keepsUp(shard, epoch);
   }
 
   private int shardCount() {

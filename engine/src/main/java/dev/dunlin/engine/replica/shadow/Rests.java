@@ -26,6 +26,9 @@ final class Rests {
   /** A spare hears of the other's progress once a tick, so it cannot tell much less. */
   private static final long OUTRUN_MILLIS_MIN = 200;
 
+  /** By then a new process has heard from the other spare, if that runs. */
+  private static final long HEARING_MILLIS = 1_500;
+
   private static final long SAMPLE_MILLIS = 500;
 
   /** So many samples in a row stop a spare, and up to twice as many more at random. */
@@ -81,6 +84,11 @@ final class Rests {
   private long changedAtMillis;
   private boolean isResting;
 
+  /**
+   * Whether it rests only because another spare does the work, and not for a failure of its own.
+   */
+  private boolean yields;
+
   Rests(DoubleSupplier machineLoad, RandomGenerator random, long tickMillis, Consumer<String> log) {
     this.tickMillis = tickMillis;
     this.machineLoad = machineLoad;
@@ -125,7 +133,8 @@ final class Rests {
       randomSamples = random.nextInt(isResting ? RETURN_SAMPLES : 2 * PATIENCE_SAMPLES);
     }
 
-    if (isResting && streak > randomSamples) {
+    boolean isNeeded = yields && standing.isLast() && nowMillis - changedAtMillis >= HEARING_MILLIS;
+    if (isResting && (streak > randomSamples || isNeeded)) {
       log.accept("it runs its shard as a spare again");
       change(nowMillis);
     } else if (streak
@@ -134,7 +143,17 @@ final class Rests {
           "its machine is %d%% busy, and the other spare is %d ms ahead"
               .formatted(Math.round(100 * load), standing.outrunMillis()),
           nowMillis);
+      yields = true;
     }
+  }
+
+  /**
+   * A new process first loads the catalog and compiles its code, which takes a core or two. Its
+   * spare begins once its machine has room, like one that has rested.
+   */
+  void beginAsNew(long nowMillis) {
+    change(nowMillis);
+    yields = true;
   }
 
   /** The spare is to rest now. One that has long run well starts again with the shortest rest. */
@@ -149,6 +168,7 @@ final class Rests {
 
   private void change(long nowMillis) {
     isResting = !isResting;
+    yields = false;
     changedAtMillis = nowMillis;
     streak = 0;
   }

@@ -83,6 +83,7 @@ public final class ShardReplicas {
   private volatile @Nullable Placed placed;
   private volatile OptionalLong spareLagMillis = OptionalLong.empty();
   private long lastRewoundTo;
+  private boolean isNew = true;
   private boolean advanceQueued;
   private boolean hasRoomToOpen = true;
 
@@ -187,6 +188,10 @@ public final class ShardReplicas {
     }
     Placed next = new Placed(ring, self, runners.shardOf(self));
     placed = next;
+    if (isNew && ring.roster().hasGuests() && ring.roster().routing() < ring.roster().number()) {
+      rests.beginAsNew(environment.eventLoop().nowMillis());
+    }
+    isNew = false;
     spares.adopt(ring, self, runners);
     mirrors.adopt(ring, self);
     switchPace.adopt(ring.roster());
@@ -328,6 +333,7 @@ public final class ShardReplicas {
       rests.begin("it is marked slow", environment.eventLoop().nowMillis());
     }
     now.spare()
+        .filter(_ -> !(rests.isResting() && localShards.catalogHistory().isBlank()))
         .ifPresent(shard -> rests.review(standingOf(shard), environment.eventLoop().nowMillis()));
     advance();
     for (Running one : running.values()) {

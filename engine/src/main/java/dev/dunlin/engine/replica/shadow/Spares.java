@@ -36,6 +36,9 @@ public final class Spares {
 
   private static final double AVERAGED_MILLIS = 2_000;
 
+  /** Several epochs are always on their way, and a few more pass in a tick. */
+  private static final int NEAR_EPOCHS = 14;
+
   private record Copy(ShardId shard, NodeId node) {}
 
   private record Heard(ReplicaMessage.Need need, long atMillis) {}
@@ -112,6 +115,13 @@ public final class Spares {
       finished = Math.max(finished, finished(shard, copy.node()));
     }
     return finished;
+  }
+
+  /**
+   * Whether another node's spare is near an epoch, as far as its word of the last tick can show.
+   */
+  public boolean keepsUp(ShardId shard, long epoch) {
+    return finished(shard) >= Math.max(1, epoch - NEAR_EPOCHS);
   }
 
   /** The same of one spare. */
