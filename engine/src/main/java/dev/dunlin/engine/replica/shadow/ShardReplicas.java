@@ -82,6 +82,10 @@ public final class ShardReplicas {
 
   private volatile @Nullable Placed placed;
   private volatile OptionalLong spareLagMillis = OptionalLong.empty();
+
+  /** What {@link #follow} has said under this roster. It says no more while a shard replays. */
+  private final Map<ShardId, Long> heldCuts = new TreeMap<>();
+
   private long lastRewoundTo;
   private boolean isNew = true;
   private boolean advanceQueued;
@@ -188,6 +192,7 @@ public final class ShardReplicas {
     }
     Placed next = new Placed(ring, self, runners.shardOf(self));
     placed = next;
+    heldCuts.clear();
     if (isNew && ring.roster().hasGuests() && ring.roster().routing() < ring.roster().number()) {
       rests.beginAsNew(environment.eventLoop().nowMillis());
     }
@@ -277,6 +282,7 @@ public final class ShardReplicas {
 
   /** This node has a shard's files up to a completed checkpoint, which its replicas may read. */
   public void follow(ShardId shard, long safeCut) {
+    heldCuts.put(shard, safeCut);
     running.forEach((copy, one) -> {
       if (one.whole().id().equals(shard)) {
         localShards.follow(copy, safeCut);
@@ -347,6 +353,7 @@ public final class ShardReplicas {
     }
     if (rests.isResting() != wasResting) {
       arrange(now);
+      new TreeMap<>(heldCuts).forEach(this::follow);
       out.spareChanged();
     }
     now.spare().ifPresent(this::announceRest);
