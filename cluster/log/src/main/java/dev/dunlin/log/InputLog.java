@@ -260,7 +260,7 @@ public final class InputLog {
             () -> out.deposed(shard.id()),
             () -> passedByCursor(number))
         : new LogFollower(
-            shard, storage, requireNonNull(post), moments, advanced, () -> passedByCursor(number));
+            shard, requireNonNull(newest), requireNonNull(self), storage, requireNonNull(post), moments, advanced, () -> passedByCursor(number));
   }
 
   private void listLeaders() {
@@ -271,6 +271,9 @@ public final class InputLog {
         leader.tellCommitsTo(
             Lists.concat(requireNonNull(runners).sparesOf(shard), List.of(shard.owner())));
         leaders.add(leader);
+      } else if (roles.get(shard.id().number()) instanceof LogFollower follower
+          && shard.witnesses().quorum() > 0) {
+        follower.tellClosesTo(requireNonNull(runners).sparesOf(shard));
       }
     }
   }

@@ -4,6 +4,8 @@ import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.overlay.Roster;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -21,6 +23,14 @@ final class LogFollower implements Role {
   private final Intake intake;
   private final LongSupplier readersPassed;
   private final Moments moments;
+  private final NodeId self;
+
+  /** Null unless this is a replica of a wide log. */
+  private final @Nullable Tally tally;
+
+  /** The other replicas that run the shard, and so count the acknowledgments of closes. */
+  private List<NodeId> spares = List.of();
+
   private long busyMoment;
   private boolean isLevel;
   private long toldCommitted;
@@ -31,6 +41,8 @@ final class LogFollower implements Role {
    */
   LogFollower(
       Shard shard,
+      Roster roster,
+      NodeId self,
       Storage storage,
       Post post,
       Moments moments,
@@ -45,8 +57,17 @@ final class LogFollower implements Role {
     this.moments = moments;
     busyMoment = moments.end();
     this.advanced = advanced;
+    this.self = self;
+    tally =
+        shard.witnesses().quorum() > 0 && shard.group().contains(self)
+            ? new Tally(shard, roster, self)
+            : null;
     intake = new Intake(storage, this.shard);
     post.send(leader, new Note.Report(this.shard, recordIndex.summary()));
+  }
+
+  void tellClosesTo(List<NodeId> runners) {
+    spares = runners.stream().filter(node -> !node.equals(self) && !node.equals(leader)).toList();
   }
 
   /** When its leader last began, or said that it is at work. */
@@ -66,6 +87,10 @@ final class LogFollower implements Role {
 
   @Override
   public void receive(NodeId from, Note note) {
+    if (note instanceof Note.Synced word) {
+      count(from, word.index());
+      return;
+    }
     check(from.equals(leader), "node %d does not lead shard %d", from.number(), shard);
     long committedBefore = committed();
     switch (note) {
@@ -78,23 +103,41 @@ final class LogFollower implements Role {
       case Note.Committed word -> toldCommitted = Math.max(toldCommitted, word.index());
       case Note.Fetch fetch -> lend(fetch.first());
       case Note.Records records -> take(records.records());
-      case Note.Trim trim -> acknowledgeIf(intake.take(trim.base()));
+      case Note.Trim trim -> acknowledgeIf(intake.take(trim.base()), List.of());
       case Note.Report _, Note.Synced _, Note.Heeded _ ->
           throw new IllegalStateException("a note for an owner came to a replica");
     }
-    if (committed() > committedBefore) {
+    readIfCommittedPast(committedBefore);
+  }
+
+  private void readIfCommittedPast(long index) {
+    if (committed() > index) {
       recordIndex.allowReading(committed());
       advanced.run();
     }
   }
 
+  private void count(NodeId keeper, long index) {
+    long before = committed();
+    long reached = tally == null ? 0 : tally.add(keeper, index);
+    // An earlier ballot's record could still lose to a rival tail, even once a quorum has it.
+    if (reached > Math.max(before, recordIndex.base().index())
+        && recordIndex.stampAt(reached) == storage.ballot(shard).stamp()) {
+      toldCommitted = Math.max(toldCommitted, reached);
+      readIfCommittedPast(before);
+    }
+  }
+
   private void take(List<LogRecord> records) {
-    acknowledgeIf(intake.take(records));
+    boolean hasMore = intake.take(records);
+    boolean hasClose = false;
     for (LogRecord record : records) {
       if (isLevel && record.header().kind() == Kind.CLOSE) {
+        hasClose = true;
         post.sawClose(record.header().epoch());
       }
     }
+    acknowledgeIf(hasMore, hasClose ? spares : List.of());
   }
 
   private void lend(long first) {
@@ -105,7 +148,7 @@ final class LogFollower implements Role {
     }
   }
 
-  private void acknowledgeIf(boolean hasMore) {
+  private void acknowledgeIf(boolean hasMore, List<NodeId> others) {
     if (!hasMore) {
       return;
     }
@@ -115,6 +158,8 @@ final class LogFollower implements Role {
         shard,
         () -> {
           post.send(leader, new Note.Synced(shard, matched));
+          others.forEach(spare -> post.send(spare, new Note.Synced(shard, matched)));
+          count(self, matched);
           recordIndex.allowRelease(matched);
           recordIndex.release(readersPassed.getAsLong());
           if (hasOpening && !isLevel) {

@@ -21,7 +21,7 @@ sealed interface Note {
   /** Consecutive records: the owner's, or the answer to a fetch. */
   record Records(int shard, List<LogRecord> records) implements Note {}
 
-  /** Replica to owner: I have synced your records up to this index. */
+  /** Keeper to leader, and after a close to the spares: I have synced its records up to here. */
   record Synced(int shard, long index) implements Note {}
 
   /** Leader to a replica that runs the shard: my records up to this index are committed. */
