@@ -52,3 +52,25 @@ An owner's round used to wait for its own part, since that part never left the n
 | relays | 25.7 | 22.8 |
 
 Among 798 simulated nodes with a view three exchanges deep, a node sends 35 frames in an epoch.
+
+## The close that everybody waits for
+
+On 120 real nodes an epoch took 190 ms, and 84 of them passed before the barrier had arrived. The later rounds took about 25 each, since the spares race them. The close was not raced.
+Owners on machines with 42% steal sent their barrier 25 ms after the median owner, and 70 ms after it in a tenth of the epochs. A spare could not help: it learnt of the commit from that same owner.
+
+| option | verdict |
+|---|---|
+| Take the log over sooner | A takeover costs two round trips, and then requests wait until the owner has it back |
+| Slow owners begin their close earlier | Argued. They cannot begin before the last barrier, so it comes to quick owners closing later. That needs a rule which reacts to load, and it would delay takeovers |
+| **Keepers acknowledge a close to the spares too** | Built. The owner's machine then has to run once before the barrier, and not twice |
+
+These are 96 simulated nodes on 12 machines, of which two had 42% steal and three 17%. Each row is one run of 12 s, with the same seed.
+
+| | p50, p99, ms | frames for a node and epoch | takeovers |
+|---|---|---|---|
+| relays | 182, 321 | 38 | 162 |
+| spares send 2 ms after a late owner, and not 8 | 178, 420 | 54 | 189 |
+| **spares count the acknowledgments** | **166, 256** | 43 | 74 |
+| both | 162, 290 | 59 | 98 |
+
+We had expected the shorter wait to help, now that a spare's send is five frames. It did not.

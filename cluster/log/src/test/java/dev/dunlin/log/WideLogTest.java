@@ -54,6 +54,24 @@ class WideLogTest {
   }
 
   @Test
+  void aSpareSeesACloseCommittedWithNoWordFromTheLeader() {
+    group.hasSpares = true;
+    beginTerm(0, ALL);
+    owner.closeEpoch(ID);
+    owner.flush();
+    while (!group.network.isEmpty()) {
+      group.network.removeFirst().run();
+    }
+    stall(0, 4, 5, 6);
+    group.settle();
+    assertThat(node(1).log.committedEpoch(ID)).isZero();
+
+    wake(4);
+    assertThat(node(1).log.committedEpoch(ID)).isOne();
+    assertThat(owner.committedEpoch(ID)).isZero();
+  }
+
+  @Test
   void commitsWaitForALeaderWhoseDiskIsFarBehind() {
     for (int record = 0; record < 20; record++) {
       owner.append(ID, new byte[PIECE_BYTES]);
