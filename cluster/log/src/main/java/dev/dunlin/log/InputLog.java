@@ -260,7 +260,14 @@ public final class InputLog {
             () -> out.deposed(shard.id()),
             () -> passedByCursor(number))
         : new LogFollower(
-            shard, requireNonNull(newest), requireNonNull(self), storage, requireNonNull(post), moments, advanced, () -> passedByCursor(number));
+            shard,
+            requireNonNull(newest),
+            requireNonNull(self),
+            storage,
+            requireNonNull(post),
+            moments,
+            advanced,
+            () -> passedByCursor(number));
   }
 
   private void listLeaders() {

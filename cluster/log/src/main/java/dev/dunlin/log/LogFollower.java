@@ -3,11 +3,11 @@ package dev.dunlin.log;
 import static dev.dunlin.core.Invariants.check;
 
 import dev.dunlin.core.NodeId;
-import dev.dunlin.overlay.Shard;
 import dev.dunlin.overlay.Roster;
-import org.jspecify.annotations.Nullable;
+import dev.dunlin.overlay.Shard;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a copy of a shard for the leader of one ballot: reports it, lends it, trims it, and adds to

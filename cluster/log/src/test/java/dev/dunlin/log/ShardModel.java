@@ -54,7 +54,10 @@ final class ShardModel {
 
   /** Does something, if this node thinks that it leads the shard and has opened it. */
   void use(TestGroup.Node node) {
-    if (!node.isSeated() || !node.log.leads(id)) {
+    if (!node.isSeated()) {
+      return;
+    } else if (!node.log.leads(id)) {
+      node.run(() -> readAsSpare(node));
       return;
     }
     Tenure tenure = tenure(node);
@@ -142,6 +145,27 @@ final class ShardModel {
       }
       assertThat(entry).isEqualTo(given.get(tenure.position++));
     }
+  }
+
+  /** A spare may know of a commit before the leader does. */
+  private void readAsSpare(TestGroup.Node node) {
+    Shard shard = shardIn(node.roster);
+    if (!shard.active()
+        || !shard.group().contains(node.id)
+        || node.log.leader(id).equals(node.id)) {
+      return;
+    }
+    node.log
+        .lookAheadIfCommitted(id, closes.size() - 1)
+        .ifPresent(tail -> {
+          int position = closes.get((int) tail.after());
+          for (Entry entry = tail.next(); entry != null; entry = tail.next()) {
+            if (position == given.size()) {
+              giveFirst(TestGroup.textOf(entry), groupsByRouting.get(node.roster.routing()));
+            }
+            assertThat(TestGroup.textOf(entry)).isEqualTo(given.get(position++));
+          }
+        });
   }
 
   private void giveFirst(String entry, List<Shard> groups) {
