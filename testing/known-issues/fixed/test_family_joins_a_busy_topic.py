@@ -12,6 +12,7 @@ from scenes.bank import Bank
 TOTAL = "SELECT (SELECT sum(balance) FROM a) + (SELECT sum(balance) FROM b), (SELECT sum(balance) FROM b)"
 
 
+@pytest.mark.race
 @pytest.mark.parametrize("partitions", [1, 3])
 def test(cluster, debezium, partitions):
     start = debezium.start

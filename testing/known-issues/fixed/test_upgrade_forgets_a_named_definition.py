@@ -33,10 +33,13 @@ def repeat_across_a_stop(cluster, first_launcher):
     answers = [cluster.insist(text) for text in (REPLACE, CREATE)]
     time.sleep(2)
     assert until(lambda: cluster.must(BUILDING) == [(0,)], 90)
-    versions = dict(cluster.must("SELECT name, query_version FROM dunlin.queries"))
-    replaces = versions["v"] - versions["untouched"]
-    is_right = replaces == 1 and not any(answer.error for answer in answers)
-    expect(is_right, f"the repeats give {answers}, and the view was replaced {replaces} times")
+    # Rebuilds make query versions too, so only those with the new text count.
+    texts = cluster.must("SELECT query_version, sql FROM dunlin.query_versions WHERE name = 'v' ORDER BY 1")
+    print("NOTE", texts)
+    replaces = sum("x * 2" in text for _, text in texts)
+    sums = cluster.must("SELECT DISTINCT s FROM v")
+    is_right = replaces == 1 and sums == [(200,)] and not any(answer.error for answer in answers)
+    expect(is_right, f"the repeats give {answers}, and the view has {sums} after {texts}")
 
 
 def test(cluster):
