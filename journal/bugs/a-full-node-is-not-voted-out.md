@@ -8,8 +8,8 @@
 
 **Fix.** Each guest tells an owner whether its disk and heap have room, and the barrier counts it like a shard. A full disk is reported as such. It has checked that others have room, so the quarter does not apply to it.
 
-**Not changed.** If over a quarter of the disks are slow, and none hangs, all of them stay: the known issue `many_slow_disks_hold_up_the_rest`.
+**Slow disks, later.** Two disks of seven with syncs of 1.5 s stayed too, and held up the rest. Load that slows one disk so much would take the others past 250 ms as well. So disks with eight syncs in a row over a second go while most nodes are well. Between 250 ms and a second the quarter still holds.
 
-**Test.** Two cases in `GuestsTest`.
+**Test.** Two cases in `GuestsTest`, and `DiskFaultsTest` for the slow disks.
 
 **Cost.** Two small messages a second from each guest with no replica.

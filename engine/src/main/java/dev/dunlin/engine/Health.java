@@ -21,6 +21,9 @@ final class Health {
   private static final long SYNC_STUCK_MILLIS = 2_000;
   private static final long SYNC_SLOW_MILLIS = 250;
 
+  /** Load that makes one disk so slow would make the others at least slow. */
+  private static final long SYNC_CRAWLING_MILLIS = 4 * SYNC_SLOW_MILLIS;
+
   /** Writes feel a sync that takes longer than this. */
   private static final long SYNC_LATE_MILLIS = 100;
 
@@ -56,7 +59,8 @@ final class Health {
   private boolean isCheckpointThreadProbeOut;
   private long checkpointThreadProbedAtMillis;
   private int slowSyncsInARow;
-  private int quickSyncsInARow;
+  private int crawlingSyncsInARow;
+ private int quickSyncsInARow;
   private boolean isDiskOnTrial;
   private boolean hadLateSync;
   private long loggedBytes;
@@ -95,6 +99,7 @@ final class Health {
           hadLateSync |= millis > SYNC_LATE_MILLIS;
           boolean isSlow = millis > SYNC_SLOW_MILLIS;
           slowSyncsInARow = isSlow ? slowSyncsInARow + 1 : 0;
+ crawlingSyncsInARow = millis > SYNC_CRAWLING_MILLIS ? crawlingSyncsInARow + 1 : 0;
           quickSyncsInARow = isSlow ? 0 : Math.min(QUICK_SYNCS_MIN, quickSyncsInARow + 1);
           done.run();
         });
@@ -141,7 +146,8 @@ final class Health {
     }
     Optional<String> ailment = ailment(now);
     Fitness before = fitness;
-    fitness = isStuck(now) ? Fitness.STUCK : ailment.isPresent() ? Fitness.AILING : Fitness.WELL;
+    Fitness unwell = crawlingSyncsInARow >= SLOW_SYNCS_MAX ? Fitness.CRAWLING : Fitness.AILING;
+ fitness = isStuck(now) ? Fitness.STUCK : ailment.isPresent() ? unwell : Fitness.WELL;
     if (fitness != before) {
       setFitness.accept(fitness);
     }

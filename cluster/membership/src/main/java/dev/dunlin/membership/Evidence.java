@@ -138,10 +138,14 @@ final class Evidence {
 
     // Those that are out already count, or all could go one by one.
     boolean areFew = unhealthy.size() <= Math.max(1, view.roster.members().size() / FEW);
-    List<NodeId> ailing =
-        unhealthy.stream()
+    boolean areMostWell = 2 * unhealthy.size() < view.roster.members().size();
+ List<NodeId> ailing = unhealthy.stream()
             .filter(seated::containsKey)
-            .filter(node -> areFew || requireNonNull(seated.get(node)).fitness() != Fitness.AILING)
+            .filter(node -> switch (requireNonNull(seated.get(node)).fitness()) {
+              case WELL, AILING -> areFew;
+              case CRAWLING -> areMostWell;
+              case STUCK, FULL, SPENT -> true;
+            })
             .toList();
     boolean leavesAGroup =
         view.up.size() - verdict.down().size() - ailing.size() >= Founding.GROUP_SIZE;

@@ -13,5 +13,8 @@ public enum Fitness {
   /** Its disk is nearly full, and most others have room. */
   FULL,
   /** Its disk cannot take what a replica has to. It may still be needed for its vote. */
-  SPENT
+  SPENT,
+
+  /** Its disk is several times slower than one that ails. It goes if most others are well. */
+  CRAWLING
 }

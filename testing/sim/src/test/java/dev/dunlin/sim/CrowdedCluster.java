@@ -1,5 +1,6 @@
 package dev.dunlin.sim;
 
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
@@ -28,6 +29,8 @@ final class CrowdedCluster {
   private static final int ROWS_PER_WRITE = 8;
   private static final Speed SPEED = new Speed(250_000, 700_000, 20, 8, 50);
 
+  private static final String CHURNED = "SELECT id % 500 AS k, max(id) FROM probes WHERE shop < 30 GROUP BY 1";
+
   /** What happened in a stretch of time. */
   record Phase(String name, long fromMicros, long untilMicros, long rosters, long routingTerms) {}
 
@@ -36,6 +39,7 @@ final class CrowdedCluster {
   final List<SharedCores> machines;
   private final List<Phase> phases = new ArrayList<>();
   private Bystander clients;
+ int buildCount;
 
   /** Logs are wide, and so can be taken over, only on seven machines or more. */
   CrowdedCluster(int nodes, long seed) {
@@ -67,6 +71,22 @@ final class CrowdedCluster {
     machines.forEach(cores -> cores.steal(USUAL_STEAL));
     cluster.machines().forEach(node -> node.setSpeed(SPEED));
     run("warm-up", 5);
+  }
+
+  /** From now on a view over all rows is built and dropped, again and again. */
+  void churn() {
+    Database database = cluster.processes().getFirst().database();
+    var _ =
+        console
+            .startDefine(database, "CREATE MATERIALIZED VIEW churned AS " + CHURNED)
+            .thenCompose(_ -> console.startDefine(database, "DROP MATERIALIZED VIEW churned"))
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                console.scheduler.abort(failure);
+              }
+              buildCount++;
+              console.scheduler.after(SECOND, this::churn);
+            });
   }
 
   List<Machine> nodesOn(SharedCores cores) {
@@ -109,12 +129,12 @@ final class CrowdedCluster {
   }
 
   private String describe() {
-    return "after %s: version %d, %d spares run, %d takeovers so far, machines' loads %s"
+    return "after %s: version %d, %d spares run, %d takeovers and %d builds so far, machines' loads %s"
         .formatted(
             phases.getLast().name(),
             cluster.processes().getFirst().database().status().version(),
             runningSpareCount(),
-            cluster.processes().stream().mapToLong(NodeProcess::takeoverCount).sum(),
+            cluster.processes().stream().mapToLong(NodeProcess::takeoverCount).sum(), buildCount,
             machines.stream().map(cores -> Math.round(100 * cores.load())).toList());
   }
 }

@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlState;
@@ -28,6 +30,24 @@ class DiskFaultsTest {
     List<Machine> stuck = console.cluster.machines().subList(3, 5);
     assertRiddenOut(
         console, stuck, stuck.stream().flatMap(machine -> machine.drives().stream()).toList());
+  }
+
+  /** Load could explain 400 ms, so then only a quarter of the nodes may go. */
+ @ParameterizedTest
+  @CsvSource({"3, 1500, 4", "3, 400, 6", "7, 1500, 7"})
+  void slowDisksGoIfTheyAreAMinorityAndNoLoadExplainsThem(int slow, long lagMillis, int left) {
+    Console console = Console.quick(7, Settings.DEFAULT, 1L << 30);
+    Cluster cluster = console.cluster;
+    Database database = cluster.processes().getFirst().database();
+    console.define(database, "CREATE TABLE t (k INT PRIMARY KEY)");
+
+    cluster.machines().subList(7 - slow, 7).forEach(node -> node.log().addLag(lagMillis * 1_000));
+    for (int key = 1; key <= 30; key++) {
+      var _ = console.startWrite(database, key, "INSERT INTO t VALUES (" + key + ")");
+      console.scheduler.runFor(SECOND);
+    }
+
+    assertThat(cluster.machines()).filteredOn(cluster::isSeated).hasSize(left);
   }
 
   @Test
