@@ -106,10 +106,9 @@ final class Evacuation {
 
   void reviewCpu(@Nullable Seat seat, Spares spares) {
     hasSpares = seat == null ? hasSpares : seat.roster.hasGuests();
-    boolean isMarked = seat != null && seat.roster.isSlow(seat.self);
+
     if (isStarved
-        != starvation.judge(
-            spares.isOwnerOutdone(), isMarked, environment.eventLoop().nowMillis())) {
+        != starvation.judge(spares.isOwnerOutdone(), environment.eventLoop().nowMillis())) {
       isStarved = !isStarved;
       announce(
           isStarved

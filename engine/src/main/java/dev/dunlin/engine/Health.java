@@ -60,7 +60,7 @@ final class Health {
   private long checkpointThreadProbedAtMillis;
   private int slowSyncsInARow;
   private int crawlingSyncsInARow;
- private int quickSyncsInARow;
+  private int quickSyncsInARow;
   private boolean isDiskOnTrial;
   private boolean hadLateSync;
   private long loggedBytes;
@@ -99,7 +99,7 @@ final class Health {
           hadLateSync |= millis > SYNC_LATE_MILLIS;
           boolean isSlow = millis > SYNC_SLOW_MILLIS;
           slowSyncsInARow = isSlow ? slowSyncsInARow + 1 : 0;
- crawlingSyncsInARow = millis > SYNC_CRAWLING_MILLIS ? crawlingSyncsInARow + 1 : 0;
+          crawlingSyncsInARow = millis > SYNC_CRAWLING_MILLIS ? crawlingSyncsInARow + 1 : 0;
           quickSyncsInARow = isSlow ? 0 : Math.min(QUICK_SYNCS_MIN, quickSyncsInARow + 1);
           done.run();
         });
@@ -147,7 +147,7 @@ final class Health {
     Optional<String> ailment = ailment(now);
     Fitness before = fitness;
     Fitness unwell = crawlingSyncsInARow >= SLOW_SYNCS_MAX ? Fitness.CRAWLING : Fitness.AILING;
- fitness = isStuck(now) ? Fitness.STUCK : ailment.isPresent() ? unwell : Fitness.WELL;
+    fitness = isStuck(now) ? Fitness.STUCK : ailment.isPresent() ? unwell : Fitness.WELL;
     if (fitness != before) {
       setFitness.accept(fitness);
     }

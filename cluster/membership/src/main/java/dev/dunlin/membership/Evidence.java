@@ -26,6 +26,9 @@ final class Evidence {
   /** When more than one member in this many is unhealthy, the cause is load and not the nodes. */
   private static final int FEW = 4;
 
+  /** Nodes trail in an overload too, and each one that goes adds to the load of the others. */
+  private static final int MACHINES_FOR_EACH_TRAILING = 32;
+
   private static final int ACCUSERS_SHOWN = 5;
 
   final Verdict verdict;
@@ -138,14 +141,20 @@ final class Evidence {
 
     // Those that are out already count, or all could go one by one.
     boolean areFew = unhealthy.size() <= Math.max(1, view.roster.members().size() / FEW);
+    boolean areOnFewMachines =
+        unhealthy.stream().map(view::machineOf).distinct().count()
+            <= Math.max(1, view.machineCount() / MACHINES_FOR_EACH_TRAILING);
     boolean areMostWell = 2 * unhealthy.size() < view.roster.members().size();
- List<NodeId> ailing = unhealthy.stream()
+    List<NodeId> ailing =
+        unhealthy.stream()
             .filter(seated::containsKey)
-            .filter(node -> switch (requireNonNull(seated.get(node)).fitness()) {
-              case WELL, AILING -> areFew;
-              case CRAWLING -> areMostWell;
-              case STUCK, FULL, SPENT -> true;
-            })
+            .filter(node ->
+                switch (requireNonNull(seated.get(node)).fitness()) {
+                  case WELL, AILING -> areFew;
+                  case CRAWLING -> areMostWell;
+                  case TRAILING -> areOnFewMachines;
+                  case STUCK, FULL, SPENT -> true;
+                })
             .toList();
     boolean leavesAGroup =
         view.up.size() - verdict.down().size() - ailing.size() >= Founding.GROUP_SIZE;
@@ -168,7 +177,7 @@ final class Evidence {
               + String.join(", ", accusers);
     }
     if (unhealthy.contains(node)) {
-      return "it reports that its disk or a worker is stuck, or that its disk is full";
+      return "it reports that its disk or a worker is stuck, that its disk is full, or that it is far behind";
     }
     if (stop.contains(node) || view.member(node).orElseThrow().stopping()) {
       return "it was told to stop";

@@ -16,5 +16,8 @@ public enum Fitness {
   SPENT,
 
   /** Its disk is several times slower than one that ails. It goes if most others are well. */
-  CRAWLING
+  CRAWLING,
+
+  /** It is far behind the epochs. It goes if all unhealthy nodes are on very few machines. */
+  TRAILING
 }

@@ -68,6 +68,7 @@ record Letter(int level, long cluster, long rosterNumber, long branch, Message m
               out.writeEnum(Kind.PONG)
                   .writeLong(pong.pingSentMillis())
                   .writeLong(pong.process())
+                  .writeLong(pong.openEpoch())
                   .writeBytes(pong.ages()));
       case Message.Compare _ -> out.writeEnum(Kind.COMPARE);
       case Message.Newest newest -> {
@@ -129,7 +130,12 @@ record Letter(int level, long cluster, long rosterNumber, long branch, Message m
       case PING -> new Message.Ping(in.readLong(), in.readBytes().length > 0);
       case STALLED -> new Message.Stalled(in.readBoolean());
       case PONG ->
-          new Message.Pong(in.readLong(), in.readLong(), in.readBytes(), in.readBytes().length > 0);
+          new Message.Pong(
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readBytes(),
+              in.readBytes().length > 0);
       case COMPARE -> new Message.Compare();
       case NEWEST -> new Message.Newest(RosterCodec.read(in), in.readBoolean());
       case PLEA -> new Message.Plea(ChangeRequest.read(in));

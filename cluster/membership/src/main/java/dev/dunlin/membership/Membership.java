@@ -83,6 +83,7 @@ public final class Membership {
   private final Grace grace;
   private final Watch watch;
   private final Petitioner petitioner;
+  private final Trailing trailing = new Trailing();
 
   private @Nullable PaxosInstance sitting;
   private @Nullable Contact contact;
@@ -291,6 +292,17 @@ public final class Membership {
     watch.epochClosed();
   }
 
+  /** The event loop has this epoch open, and has had so long to get there since the last call. */
+  void followEpochs(long openEpoch, long millis) {
+    trailing.advance(openEpoch, millis);
+    if (petitioner.setTrailing(trailing.asksToBeOut())) {
+      out.log(
+          trailing.asksToBeOut()
+              ? "this node asks to be voted out: it is many seconds behind the epochs. Check its machine's load and network"
+              : "this node no longer asks to be out for being behind");
+    }
+  }
+
   public void setFitness(Fitness fitness) {
     petitioner.setFitness(fitness);
   }
@@ -463,7 +475,12 @@ public final class Membership {
       case Message.Ping ping ->
           send(
               from,
-              new Message.Pong(ping.sentMillis(), self.process(), contact.ages(), ping.isPadded()));
+              new Message.Pong(
+                  ping.sentMillis(),
+                  self.process(),
+                  trailing.ownEpoch(),
+                  contact.ages(),
+                  ping.isPadded()));
       case Message.Stalled stalled -> {
         watch.stalled(sitting.view, from);
         if (!stalled.isAnswer()) {
@@ -474,6 +491,7 @@ public final class Membership {
         watch.answered(from, pong);
         if (isLevel) {
           contact.merge(pong);
+          trailing.heard(pong.openEpoch());
         }
       }
       case Message.Compare _ when isBehind ->
@@ -569,6 +587,7 @@ public final class Membership {
     absences.adopt(view);
     grace.adopt(view);
     watch.adopt(view);
+    trailing.adopt(view);
     petitioner.adopt(view);
 
     contact = new Contact(view, contact);

@@ -184,6 +184,7 @@ public final class MembershipThread {
     if (now - lookedMillis > TENURE_PAUSE_MILLIS_MAX) {
       tenure = Tenure.OUT;
     }
+    long ranMillis = Math.clamp(now - lookedMillis, 0, LOOK_MILLIS + PAUSE_MILLIS_MIN);
     lookedMillis = now;
     if (hasEventLoopMoved) {
       hasEventLoopMoved = false;
@@ -199,6 +200,7 @@ public final class MembershipThread {
       membership.epochClosed();
     }
     openEpochAtLook = epoch;
+    membership.followEpochs(epoch, isDoingSharedWork.getAsBoolean() ? 0 : ranMillis);
     publishTouch();
     loop.schedule(LOOK_MILLIS, this::look);
   }

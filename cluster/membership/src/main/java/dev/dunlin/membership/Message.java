@@ -26,7 +26,7 @@ sealed interface Message {
    * @param ages how long ago the sender had news of each member, as {@link Contact} writes them
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares or changes it.
-  record Pong(long pingSentMillis, long process, byte[] ages, boolean isPadded)
+  record Pong(long pingSentMillis, long process, long openEpoch, byte[] ages, boolean isPadded)
       implements Message {}
 
   /** Only shows the sender's roster number, so that whoever is behind gets the newer roster. */

@@ -40,7 +40,8 @@ final class Petitioner {
   private List<ShardId> complete = List.of();
   private List<ShardId> warm = List.of();
   private OptionalLong commonEpoch = OptionalLong.empty();
-  private Fitness fitness = Fitness.WELL;
+  private Fitness health = Fitness.WELL;
+  private boolean isTrailing;
   private boolean stopping;
   private boolean slow;
   private int raiseTo;
@@ -57,7 +58,7 @@ final class Petitioner {
 
   void adopt(View view) {
     comeback.adopt(
-        view, watch.hadLastingStalls(), fitness == Fitness.FULL || fitness == Fitness.SPENT);
+        view, watch.hadLastingStalls(), health == Fitness.FULL || health == Fitness.SPENT);
     report(List.of(), List.of());
     commonEpoch = OptionalLong.empty();
     sent = null;
@@ -73,7 +74,14 @@ final class Petitioner {
   }
 
   void setFitness(Fitness now) {
-    fitness = now;
+    health = now;
+  }
+
+  /** Says whether that is news. */
+  boolean setTrailing(boolean now) {
+    boolean isNews = isTrailing != now;
+    isTrailing = now;
+    return isNews;
   }
 
   void setSlow(boolean isSlow) {
@@ -141,6 +149,7 @@ final class Petitioner {
   }
 
   private ChangeRequest current(View view, boolean needsSuccessor) {
+    Fitness fitness = health == Fitness.WELL && isTrailing ? Fitness.TRAILING : health;
     drain.keySet().removeIf(node -> view.member(node).map(Member::draining).orElse(true));
     drain.values().removeIf(untilMillis -> self.now() >= untilMillis);
     remove

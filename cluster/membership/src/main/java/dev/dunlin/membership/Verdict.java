@@ -3,7 +3,6 @@ package dev.dunlin.membership;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.core.NodeId;
-import dev.dunlin.overlay.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 
 /**
  * Whom a set of change requests finds to have failed.
@@ -28,9 +26,6 @@ import java.util.function.Function;
 record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
   private static final int ACCUSERS_MIN = 2;
 
-  /** With fewer machines, too few would be left to accuse one, so each node counts as a machine. */
-  private static final int MACHINES_MIN = 4;
-
   private record Charge(
       NodeId by,
       String byMachine,
@@ -43,10 +38,6 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
    * @param restarted members whose named process is known to be gone
    */
   static Verdict of(View view, Map<NodeId, ChangeRequest> changeRequests, Set<NodeId> restarted) {
-    boolean hasMachines = view.up.stream().map(Member::machine).distinct().count() >= MACHINES_MIN;
-    Function<NodeId, String> machineOf =
-        node ->
-            view.member(node).map(hasMachines ? Member::machine : Member::address).orElseThrow();
     List<Charge> charges = new ArrayList<>();
     changeRequests.forEach((by, changeRequest) -> {
       for (ChangeRequest.Complaint complaint : changeRequest.complaints()) {
@@ -54,9 +45,9 @@ record Verdict(List<NodeId> down, boolean isUnsettled, boolean isContested) {
           charges.add(
               new Charge(
                   by,
-                  machineOf.apply(by),
+                  view.machineOf(by),
                   complaint.about(),
-                  machineOf.apply(complaint.about()),
+                  view.machineOf(complaint.about()),
                   complaint.trouble()));
         }
       }

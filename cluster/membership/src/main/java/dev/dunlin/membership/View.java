@@ -17,6 +17,9 @@ final class View {
   /** This many candidates hear each change request, so that one failure among them costs little. */
   static final int CANDIDATES_ASKED = 3;
 
+  /** With fewer machines, too few would be left to judge one, so each node counts as a machine. */
+  private static final int MACHINES_MIN = 4;
+
   final Self self;
   final Roster roster;
   final long adoptedMillis;
@@ -44,6 +47,7 @@ final class View {
   final VoteRouter voteRouter;
   final List<Member> voters;
 
+  private final long machineCount;
   private final Map<String, Member> byAddress = new HashMap<>();
   private final Map<NodeId, Member> byId = new HashMap<>();
 
@@ -66,6 +70,7 @@ final class View {
                         member -> Hashing.combine(roster.cluster(), member.id().number())))
             .toList();
     up = candidates.stream().filter(Member::isUp).toList();
+    machineCount = roster.members().stream().map(Member::machine).distinct().count();
     seat = memberAt(self.address()).filter(member -> member.process() == self.process());
     voteRouter = new VoteRouter(this, hasFailed);
   }
@@ -76,6 +81,17 @@ final class View {
 
   Optional<Member> member(NodeId id) {
     return Optional.ofNullable(byId.get(id));
+  }
+
+  /** What a member fails together with. */
+  String machineOf(NodeId id) {
+    return member(id)
+        .map(machineCount >= MACHINES_MIN ? Member::machine : Member::address)
+        .orElseThrow();
+  }
+
+  long machineCount() {
+    return machineCount >= MACHINES_MIN ? machineCount : roster.members().size();
   }
 
   boolean isUp(NodeId id) {

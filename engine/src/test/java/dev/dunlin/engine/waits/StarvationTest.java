@@ -7,15 +7,16 @@ import org.junit.jupiter.api.Test;
 class StarvationTest {
   private final Starvation node = new Starvation();
   private long nowMillis;
-  private boolean isGranted = true;
+
   private boolean isSlow;
 
   @Test
-  void anOwnerThatStaysBehindItsSpareIsMarkedForAMinute() {
+  void anOwnerThatStaysBehindItsSpareAsksUntilSoonAfterThatHasEnded() {
     assertThat(run(7, true)).isFalse();
     assertThat(run(2, true)).isTrue();
-    assertThat(run(55, false)).isTrue();
-    assertThat(run(10, false)).isFalse();
+    assertThat(run(100, true)).isTrue();
+    assertThat(run(9, false)).isTrue();
+    assertThat(run(2, false)).isFalse();
   }
 
   @Test
@@ -32,19 +33,11 @@ class StarvationTest {
     assertThat(run(3, true)).isFalse();
   }
 
-  /** It would be granted when another mark ends, whatever had become of the spare. */
-  @Test
-  void aRequestThatIsNotGrantedIsWithdrawn() {
-    isGranted = false;
-    assertThat(run(9, true)).isTrue();
-    assertThat(run(5, true)).isFalse();
-  }
-
   /** Returns the verdict after so many seconds. */
   private boolean run(int seconds, boolean isOutrun) {
     for (int tick = 0; tick < 10 * seconds; tick++) {
       nowMillis += 100;
-      isSlow = node.judge(isOutrun, isSlow && isGranted, nowMillis);
+      isSlow = node.judge(isOutrun, nowMillis);
     }
     return isSlow;
   }

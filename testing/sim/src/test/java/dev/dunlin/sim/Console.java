@@ -7,6 +7,7 @@ import dev.dunlin.core.WriteId;
 import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
@@ -74,11 +75,13 @@ final class Console {
 
   /** The same on virtual machines whose cores its nodes share, with a tunnelled network. */
   static Console onSharedCores(int nodes, int gridWidth, Sharing sharing, long seed) {
+    // One row here costs as much as a hundred real ones.
+    Settings settings = Settings.DEFAULT.withBuilds(new BuildSettings(160, 1, 16_384, 100_000));
     Delay task = new Delay(100, 1000, 2_000);
     Delay sync = new Delay(1_500, 100, 30_000);
     Delay message = new Delay(4_000, 200, 20_000);
     return new Console(
-        new Layout(nodes, gridWidth, 1, 1, false, Settings.DEFAULT, task, sync, message, 1000, 3),
+        new Layout(nodes, gridWidth, 1, 1, false, settings, task, sync, message, 1000, 3),
         new SplittableRandom(seed),
         sharing,
         machine -> machine.setSpeed(Speed.USUAL));

@@ -29,7 +29,8 @@ final class CrowdedCluster {
   private static final int ROWS_PER_WRITE = 8;
   private static final Speed SPEED = new Speed(250_000, 700_000, 20, 8, 50);
 
-  private static final String CHURNED = "SELECT id % 500 AS k, max(id) FROM probes WHERE shop < 30 GROUP BY 1";
+  private static final String CHURNED =
+      "SELECT id % 500 AS k, max(id) FROM probes WHERE shop < 30 GROUP BY 1";
 
   /** What happened in a stretch of time. */
   record Phase(String name, long fromMicros, long untilMicros, long rosters, long routingTerms) {}
@@ -39,7 +40,7 @@ final class CrowdedCluster {
   final List<SharedCores> machines;
   private final List<Phase> phases = new ArrayList<>();
   private Bystander clients;
- int buildCount;
+  int buildCount;
 
   /** Logs are wide, and so can be taken over, only on seven machines or more. */
   CrowdedCluster(int nodes, long seed) {
@@ -134,7 +135,8 @@ final class CrowdedCluster {
             phases.getLast().name(),
             cluster.processes().getFirst().database().status().version(),
             runningSpareCount(),
-            cluster.processes().stream().mapToLong(NodeProcess::takeoverCount).sum(), buildCount,
+            cluster.processes().stream().mapToLong(NodeProcess::takeoverCount).sum(),
+            buildCount,
             machines.stream().map(cores -> Math.round(100 * cores.load())).toList());
   }
 }

@@ -1,7 +1,5 @@
 package dev.dunlin.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.SqlState;
@@ -13,6 +11,8 @@ import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskFaultsTest {
   private static final long SECOND = 1_000_000;
@@ -33,7 +33,7 @@ class DiskFaultsTest {
   }
 
   /** Load could explain 400 ms, so then only a quarter of the nodes may go. */
- @ParameterizedTest
+  @ParameterizedTest
   @CsvSource({"3, 1500, 4", "3, 400, 6", "7, 1500, 7"})
   void slowDisksGoIfTheyAreAMinorityAndNoLoadExplainsThem(int slow, long lagMillis, int left) {
     Console console = Console.quick(7, Settings.DEFAULT, 1L << 30);

@@ -8,11 +8,14 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.sim.check.CutAudit;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
+import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Twelve nodes run four shards three times each, on two hops, while a bystander writes and checks
@@ -231,6 +234,20 @@ class SparesTest {
     bystander.stopWriting();
     console.awaitUntil(bystander::hasAllResults);
     assertThat(bystander.waitsSince(sinceMicros).medianMillis()).isLessThan(60);
+  }
+
+  /** No checkpoint could be completed, so all writes would be refused after 20 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aReplicaThatFallsEverFurtherBehindIsVotedOutAlone(int rank) {
+    Machine hopeless = nodeOf(shard, rank).machine();
+
+    hopeless.setSpeed(Speed.USUAL.withCpuSlower(1_500));
+    console.scheduler.runFor(25 * SECOND);
+
+    assertThat(cluster.machines())
+        .filteredOn(node -> !cluster.isSeated(node))
+        .containsOnly(hopeless);
   }
 
   @Test

@@ -34,9 +34,6 @@ final class Rests {
   /** So many samples in a row stop a spare, and up to twice as many more at random. */
   private static final int PATIENCE_SAMPLES = 3;
 
-  /** So many times as long while views are built, since the build should give way first. */
-  private static final int BUILDING_FACTOR = 4;
-
   /** Spares return within so many samples. */
   private static final int RETURN_SAMPLES = 30;
 
@@ -63,9 +60,8 @@ final class Rests {
    *
    * @param isLast whether no other spare runs it
    * @param outrunMillis how long ago the other spare finished an epoch that this one has not, or 0
-   * @param isBuilding whether some view is being built
    */
-  record Standing(boolean isLast, long outrunMillis, boolean isBuilding) {}
+  record Standing(boolean isLast, long outrunMillis) {}
 
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
@@ -137,8 +133,7 @@ final class Rests {
     if (isResting && (streak > randomSamples || isNeeded)) {
       log.accept("it runs its shard as a spare again");
       change(nowMillis);
-    } else if (streak
-        >= randomSamples + PATIENCE_SAMPLES * (standing.isBuilding() ? BUILDING_FACTOR : 1)) {
+    } else if (streak >= randomSamples + PATIENCE_SAMPLES) {
       begin(
           "its machine is %d%% busy, and the other spare is %d ms ahead"
               .formatted(Math.round(100 * load), standing.outrunMillis()),

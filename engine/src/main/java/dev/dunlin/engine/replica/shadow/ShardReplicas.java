@@ -413,8 +413,7 @@ public final class ShardReplicas {
         spares.aheadOfOwnMillis(
             one == null || !one.replica().isRunning()
                 ? Long.MAX_VALUE
-                : one.replica().localShard().finished()),
-        !localShards.catalogHistory().epochCatalog().building().isEmpty());
+                : one.replica().localShard().finished()));
   }
 
   /** Rows that nobody takes would still cost this node and their senders CPU. */

@@ -1,5 +1,6 @@
 package dev.dunlin.sim.world;
 
+import java.util.Deque;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +9,11 @@ import org.jspecify.annotations.Nullable;
  * costs. Its effects then wait for the time that it had spent, and its thread for the total.
  */
 final class Cpu {
+  /** What others can see of a task, once it has had so much time. */
+  record Effect(long spentMicros, Runnable action) {}
+
   private final BiConsumer<Long, Runnable> afterMicros;
-  private SharedCores.@Nullable Core core;
+  private @Nullable Deque<Effect> held;
   private long taskNanos;
   private long totalNanos;
 
@@ -28,12 +32,15 @@ final class Cpu {
     }
   }
 
-  /** Runs a task on a shared core, and returns for how long it keeps that. */
-  long runOn(SharedCores.Core shared, Runnable task) {
-    core = shared;
+  /**
+   * Runs a task on shared cores, and returns what it has cost. Its effects go to {@code effects},
+   * each with the cost so far, since it is not known yet when the task will get that far.
+   */
+  long runShared(Deque<Effect> effects, Runnable task) {
+    held = effects;
     task.run();
-    long micros = elapsedMicros();
-    core = null;
+    held = null;
+    long micros = taskMicros();
     taskNanos = 0;
     return micros;
   }
@@ -46,15 +53,13 @@ final class Cpu {
 
   /** Does something that another thread or node can see, once the running task has got that far. */
   void whenSpent(Runnable effect) {
-    if (taskMicros() == 0) {
+    if (held != null) {
+      held.add(new Effect(taskMicros(), effect));
+    } else if (taskMicros() == 0) {
       effect.run();
     } else {
-      afterMicros.accept(elapsedMicros(), effect);
+      afterMicros.accept(taskMicros(), effect);
     }
-  }
-
-  private long elapsedMicros() {
-    return core == null ? taskMicros() : core.microsFor(taskMicros());
   }
 
   /** What the running task has spent so far. */
@@ -63,6 +68,10 @@ final class Cpu {
   }
 
   /** What all threads have spent so far. */
+  long totalNanos() {
+    return totalNanos;
+  }
+
   long totalMillis() {
     return totalNanos / 1_000_000;
   }

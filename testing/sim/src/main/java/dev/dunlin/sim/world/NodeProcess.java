@@ -19,7 +19,9 @@ import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.segment.LsmTree;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -72,22 +75,52 @@ public final class NodeProcess {
     }
 
     private void runOn(SharedCores cores, Runnable task) {
-      cores.acquire(
-          !background.contains(this),
-          core -> scheduler.after(core.microsFor(0), () -> runOn(cores, core, task)));
+      onCore(
+          cores,
+          core -> {
+            Deque<Cpu.Effect> effects = new ArrayDeque<>();
+            long micros = cpu.runShared(effects, () -> run(task));
+            takeTurn(cores, core, effects, 0, micros);
+          });
     }
 
     /** A process that is paused or dead keeps no core. */
-    private void runOn(SharedCores cores, SharedCores.Core core, Runnable task) {
-      if (!isAlive || !threads.isOpen()) {
-        core.release();
-        after(0, () -> runOn(cores, task));
-        return;
+    private void onCore(SharedCores cores, Consumer<SharedCores.Core> user) {
+      cores.acquire(
+          !background.contains(this),
+          core ->
+              scheduler.after(
+                  core.microsFor(0),
+                  () -> {
+                    if (isAlive && threads.isOpen()) {
+                      user.accept(core);
+                    } else {
+                      core.release();
+                      after(0, () -> onCore(cores, user));
+                    }
+                  }));
+    }
+
+    /** Spends a task's time from some point on. A long task queues for a core again and again. */
+    private void takeTurn(
+        SharedCores cores,
+        SharedCores.Core core,
+        Deque<Cpu.Effect> effects,
+        long fromMicros,
+        long micros) {
+      long until = Math.min(micros, fromMicros + SharedCores.TURN_MICROS);
+      while (!effects.isEmpty() && effects.getFirst().spentMicros() <= until) {
+        Cpu.Effect effect = effects.removeFirst();
+        after(core.microsFor(effect.spentMicros() - fromMicros), effect.action());
       }
       scheduler.after(
-          cpu.runOn(core, () -> run(task)),
+          core.microsFor(until - fromMicros),
           () -> {
-            threads.pass(() -> run(busy::open));
+            if (until == micros) {
+              threads.pass(() -> run(busy::open));
+            } else {
+              onCore(cores, next -> takeTurn(cores, next, effects, until, micros));
+            }
             core.release();
           });
     }
@@ -174,6 +207,11 @@ public final class NodeProcess {
         @Override
         public void noteRows(int rowCount) {
           cpu.spend(rowCount * machine.speed().rowNanos());
+        }
+
+        @Override
+        public long cpuNanos() {
+          return machine.cores().isPresent() ? cpu.totalNanos() : 0;
         }
       };
 

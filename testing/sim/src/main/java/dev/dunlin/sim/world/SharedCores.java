@@ -44,7 +44,9 @@ public final class SharedCores {
     }
   }
 
-  private static final long TURN_MICROS = 8_000;
+  /** The host takes a core for so long at a time, and so may a task. */
+  static final long TURN_MICROS = 8_000;
+
   private static final double AVERAGED_MICROS = 1e6;
 
   private final String name;
