@@ -51,6 +51,20 @@ All 56 cases took 19 minutes on four cores, four at a time, beside other work. T
 
 A second run of all had one failure. In `family_under_faults`, the sources read a sixth as fast as the test wrote, and had not caught up 90 s after the last write. No version was torn. That is an assertion of speed too, so it stays out.
 
+### The first whole run
+
+It shared the machine with other work, at a load of 150 to 250 on 32 cores, so its times are too long. The launcher took 32 s, the linters 30 s and the compiler 237 s. The longest chain is now the classes of `server/node` (4,467 s, on four forks), and after them those of `server/cli`.
+A suite of their own for the latter would shorten it, but crowd the real nodes more. That was not tried.
+
+Six of 58 Python tests failed:
+
+| test | cause | change |
+|---|---|---|
+| `family_joins_a_busy_topic` | Its sources did not catch up in 90 s | It stays out |
+| `transaction_timeout_stops_the_copy`, and both of `refused_debezium_sources_stall` | Time-outs, just as most workers went on together after minutes behind the one lock for building releases | Releases are built beside the compiler, and each has its own lock |
+| `upgrade_forgets_a_named_definition` | Not known. The replaced view had no more query versions than another. The replace may have taken the place of its rebuild, which three more runs did not show | It counts the versions with the new text, and now checks the rows too |
+| `old_commits_repeat_returns_other_columns` | Not known. A node ended just after it got ready, and logged nothing | The rig now prints exit codes |
+
 ### A failure that was no flake
 
 `LatenessTest` failed once in a whole run, at `26df372a1`, and passed later. That looked as if the simulator were not deterministic.
