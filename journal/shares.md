@@ -55,5 +55,5 @@ An earlier run at 80,000 a second refused nothing either. We have no run on a qu
 - A return is a trial: the view is built under whatever load there is, and suspended again if that is still too much.
 - Memory and disk have no shares, and one-off queries are charged to nobody.
 - The heap's shares in `Memory`, and the pacers of builds, moves and expiry, are still apart from this tree. They bound other things than views' CPU, and none was replaced.
-- `pg_dump` has no users, and so no roles, limits, default privileges or protection. Backups have them all.
+- Dumps have no protection of views, and no passwords. Backups have both.
 - The simulator does not draw overloads of this kind. `SharesTest` has one on real nodes, with a replace, migrations, a retention and a failover.

@@ -4,7 +4,7 @@
 
 **How it shows.** Each object has `OWNER TO dunlin`, which is no user. Its real owner only gets a grant.
 
-**Cause.** PostgreSQL's catalog lists one role.
+**Cause.** PostgreSQL's catalog names one owner for everything.
 
 **What failed.** `563ed7a4` named the true owners. An independent tester (a model) found that dumps which had loaded then stopped at `REFRESH MATERIALIZED VIEW`, and that plain views gave `42501` even to a superuser.
 PostgreSQL reads a view's inputs as its owner. She has no right to them there if she reads by `pg_read_all_data`, or has lost `SELECT` since. The fix was undone.

@@ -165,6 +165,45 @@ class DumpTest {
         .doesNotContain("REVOKE", "AUTHORIZATION");
   }
 
+  @Test
+  void dumpsHaveRolesWithTheirMembersLimitsAndDefaultPrivileges() throws Exception {
+    define(
+        """
+        CREATE ROLE dumped_team CONNECTION LIMIT 7; CREATE USER "Dumped Ann" IN ROLE dumped_team;
+        GRANT pg_read_all_data TO dumped_team; ALTER ROLE dumped_team SET cpu_share = 20;
+        ALTER ROLE dumped_team SET statement_timeout = '5s'; CREATE USER dumped_bob;
+        ALTER DEFAULT PRIVILEGES FOR ROLE dumped_team IN SCHEMA s GRANT SELECT ON TABLES TO dumped_bob\
+        """);
+    String roles = textOf(dumpOfRoles("admin"));
+    try (Connection postgres = PostgresServer.shared().connect()) {
+      for (String line : roles.lines().filter(each -> each.matches("[A-Z].*(?i:dumped).*")).toList()) {
+        run(postgres, line.replace(" GRANTED BY dunlin", ""));
+      }
+      loadInto(postgres);
+      String settings =
+          "SELECT rolname, rolcanlogin, rolconnlimit, array_to_string(rolconfig, ','), pg_has_role(rolname, 'dumped_team', 'MEMBER') FROM pg_roles WHERE rolname ILIKE 'dumped%' ORDER BY rolname COLLATE \"C\"";
+      assertThat(rows(postgres, settings))
+          .containsExactly(
+              "Dumped Ann|t|-1|null|t",
+              "dumped_bob|t|-1|null|f",
+              "dumped_team|f|7|dunlin.cpu_share=20,statement_timeout=5000|t");
+      assertThat(rows(postgres, "SELECT pg_has_role('Dumped Ann', 'pg_read_all_data', 'MEMBER')"))
+          .containsExactly("t");
+      assertThat(rows(postgres, "SELECT defaclnamespace::regnamespace, defaclacl FROM pg_default_acl"))
+          .containsExactly("s|{dumped_bob=r/dumped_team}");
+      run(postgres, "DROP OWNED BY dumped_team; DROP ROLE dumped_team, \"Dumped Ann\", dumped_bob");
+    }
+    assertThat(textOf(dumpOfRoles("dumped_bob"))).contains("dumped_bob").doesNotContain("Ann", "team");
+    define("DROP USER \"Dumped Ann\", dumped_bob, dumped_team");
+  }
+
+  private static ProcessBuilder dumpOfRoles(String user) {
+    return CLUSTER
+        .client(
+            "pg_dumpall", "--username=" + user, "--database=dunlin", "--roles-only", "--no-role-passwords")
+        .redirectErrorStream(false);
+  }
+
   /** PostgreSQL reads a view's inputs as its owner, who may have no grant on them there. */
   @Test
   void aViewIsDumpedWithTheOwnerOfItsInputs() throws Exception {

@@ -50,7 +50,7 @@ record DumpedGrants(PostgresCatalog of) {
           .filter(user -> user.powers().contains(Power.CREATE_VIEWS) && !user.has(Power.SUPERUSER))
           .forEach(user -> letters.put(user.id(), "C"));
       // pg_dump would revoke these if they were missing.
-      return items(letters, List.of(item(Describing.OWNER, "UC"), item("", "U")));
+      return items(letters, List.of(item(Describing.OWNER, "UC", Describing.OWNER), item("", "U", Describing.OWNER)));
     }
     Schema schema = access().schemas().byName().get(name);
     if (schema != null) {
@@ -63,7 +63,17 @@ record DumpedGrants(PostgresCatalog of) {
     return items(letters, List.of());
   }
 
+  /** What is granted on each table or view that a role creates. */
+  @Nullable List<String> byDefault(Map<Long, String> lettersByUser, User creator) {
+    return items(lettersByUser, List.of(), quoted(creator));
+  }
+
   private @Nullable List<String> items(Map<Long, String> lettersByUser, List<String> initial) {
+    return items(lettersByUser, initial, Describing.OWNER);
+  }
+
+  private @Nullable List<String> items(
+      Map<Long, String> lettersByUser, List<String> initial, String grantor) {
     if (of.dump().isEmpty()) {
       return null;
     }
@@ -72,23 +82,24 @@ record DumpedGrants(PostgresCatalog of) {
     lettersByUser.forEach((id, letters) -> {
       if (reader != null && new AccessTables(reader, of.catalog()).isShown(id)) {
         if (id == Access.PUBLIC) {
-          items.add(item("", letters));
+          items.add(item("", letters, grantor));
         } else {
-          access()
-              .user(id)
-              .ifPresent(
-                  user -> items.add(item('"' + user.name().replace("\"", "\"\"") + '"', letters)));
+          access().user(id).ifPresent(user -> items.add(item(quoted(user), letters, grantor)));
         }
       }
     });
     return items.isEmpty() ? null : items;
   }
 
-  private static String item(String grantee, String letters) {
-    return grantee + "=" + letters + "/" + Describing.OWNER;
+  private static String item(String grantee, String letters, String grantor) {
+    return grantee + "=" + letters + "/" + grantor;
   }
 
-  private static String letter(Privilege privilege) {
+  private static String quoted(User user) {
+    return '"' + user.name().replace("\"", "\"\"") + '"';
+  }
+
+  static String letter(Privilege privilege) {
     return switch (privilege) {
       case SELECT -> "r";
       case INSERT -> "a";

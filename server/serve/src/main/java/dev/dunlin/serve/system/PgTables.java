@@ -94,12 +94,10 @@ record PgTables(PostgresCatalog of, CatalogRows rows) {
               .set("spcowner", OWNER_OID);
       case "pg_get_keywords" ->
           Names.RESERVED.forEach(word -> rows.add().set("word", word).set("catcode", "R"));
-      case "pg_roles" ->
-          rows.add()
-              .set("oid", OWNER_OID)
-              .set("rolname", OWNER)
-              .set("rolconnlimit", -1)
-              .flag("rolcanlogin", "rolinherit");
+      case "pg_roles" -> new PgRoles(of).fillRoles(rows);
+      case "pg_auth_members" -> new PgRoles(of).fillMembers(rows);
+      case "pg_db_role_setting" -> new PgRoles(of).fillSettings(rows);
+      case "pg_default_acl" -> new PgRoles(of).fillDefaultGrants(rows);
       case "pg_user" -> rows.add().set("usesysid", OWNER_OID).set("usename", OWNER);
       case "pg_settings" ->
           of.session()
