@@ -9,15 +9,15 @@ public final class StatementMemory {
   private static final int TINY_PART = 4_096;
 
   private final long bytesMax;
-  private final RequestMemory.Account held;
+  private final MemoryAccount held;
 
   public StatementMemory(long bytesMax) {
-    this(bytesMax, RequestMemory.unlimited());
+    this(new MemoryAccount(bytesMax));
   }
 
-  public StatementMemory(long bytesMax, RequestMemory requests) {
-    this.bytesMax = bytesMax;
-    held = requests.newAccount();
+  public StatementMemory(MemoryAccount held) {
+    this.held = held;
+    bytesMax = held.bytesMax();
   }
 
   /** Whether large reads should take turns, so that some finish where all would fail. */

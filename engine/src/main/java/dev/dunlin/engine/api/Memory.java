@@ -1,20 +1,21 @@
 package dev.dunlin.engine.api;
 
-import dev.dunlin.core.meter.RequestMemory;
+import static java.util.Objects.requireNonNull;
+
+import dev.dunlin.core.meter.MemoryAccount;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 
 /**
- * A node's heap, and the share of it that each use may take. The shares add up to more than the
- * heap, so they have a joint limit too, which is in {@code requests}. {@code isNearlyFull} is for
- * what the counts miss.
+ * A node's heap, with an account for each {@link MemoryUse}, and the limits of what is not counted
+ * there. {@code isNearlyFull} is for what all counts miss.
  *
  * @param cacheBytesMax what the caches of all shards may take together
  * @param relayedBytesMax what a relay takes from its row of the grid in one round
  * @param isNearlyFull whether a collection has found most of the heap in use. Any thread may ask
  * @param cacheShare how much of their most the caches may have at present, from 0 to 1. Any thread
  *     may ask
- * @param requests what sessions, queries, answers, subscribers and writes being encoded hold
  */
 public record Memory(
     long heapBytes,
@@ -22,7 +23,7 @@ public record Memory(
     long relayedBytesMax,
     BooleanSupplier isNearlyFull,
     DoubleSupplier cacheShare,
-    RequestMemory requests) {
+    Map<MemoryUse, MemoryAccount> accounts) {
   /** What an idle node holds, with room for the buffers of a load and a compaction. */
   private static final long FIXED_BYTES = 64L << 20;
 
@@ -40,19 +41,23 @@ public record Memory(
         Math.min(RELAYED_BYTES_MAX, heapBytes / 96),
         isNearlyFull,
         cacheShare,
-        new RequestMemory(
-            heapBytes / 2,
+        MemoryUse.newTree(
+            heapBytes,
             heapBytes
                 - fixedBytes(heapBytes)
                 - exchangeMessagesBytesMax(heapBytes)
                 - cacheBytesMin(heapBytes)));
   }
 
+  public MemoryAccount of(MemoryUse use) {
+    return requireNonNull(accounts.get(use));
+  }
+
   /** What the caches may take now. Down to their least, they give way to every other use. */
   public long cacheBytes() {
     return Math.min(
         (long) (cacheShare.getAsDouble() * (double) cacheBytesMax),
-        cacheBytesMin() + Math.max(0, requests.spareBytes()));
+        cacheBytesMin() + Math.max(0, of(MemoryUse.ALL).spareBytes()));
   }
 
   /** This much is set aside for them, outside the joint limit. */
@@ -85,7 +90,7 @@ public record Memory(
         relayedBytesMax,
         isNearlyFull,
         cacheShare,
-        requests);
+        accounts);
   }
 
   /** Lets tests with few rows move rounds from the relays to the whole grid. */
@@ -96,16 +101,15 @@ public record Memory(
         Math.min(relayedBytesMax, bytes),
         isNearlyFull,
         cacheShare,
-        requests);
+        accounts);
   }
 
   private static long stateBytesMax(long heapBytes) {
     return (heapBytes - fixedBytes(heapBytes)) / 25 * 11;
   }
 
-  /** The changes kept for reads of recent versions, for the next checkpoint, and to send again. */
   public long recentBytesMax() {
-    return heapBytes / 8;
+    return of(MemoryUse.RECENT).bytesMax();
   }
 
   /**
@@ -120,19 +124,9 @@ public record Memory(
     return heapBytes / 16 / 32;
   }
 
-  /** The encoded writes that have no answer yet. */
-  public long heldWriteBytesMax() {
-    return Math.min(128L << 20, heapBytes / 16);
-  }
-
   /** The encoded writes that have been sent to their shards, and whose results are not out yet. */
   public long unfinishedWriteBytesMax() {
     return heapBytes / 128;
-  }
-
-  /** What one encoded write may take beyond its rows. It passes the bound on all if it is alone. */
-  public long oneWriteBytesMax() {
-    return heapBytes / 4;
   }
 
   /** One write that is saved whole must fit in one epoch, with all that views make of it. */
@@ -144,9 +138,8 @@ public record Memory(
     return Math.min(1 << 18, heapBytes / 8192);
   }
 
-  /** What shards have answered to reads and snapshots, as it will be once decoded. */
   public long answerBytesMax() {
-    return heapBytes / 6;
+    return of(MemoryUse.ANSWERS).bytesMax();
   }
 
   /**
@@ -166,24 +159,6 @@ public record Memory(
     return heapBytes / 6;
   }
 
-  /** The changes that subscribers have not read. */
-  public long backlogBytesMax() {
-    return heapBytes / 8;
-  }
-
-  /**
-   * The recent changes that filtered subscribers can join at, and as much again for their own rows
-   * that they have not read.
-   */
-  public long sharedFeedBytesMax() {
-    return heapBytes / 24;
-  }
-
-  /** What clients' sessions hold: statements, the rows of a COPY, and results. */
-  public long clientBytesMax() {
-    return heapBytes / 3;
-  }
-
   public int clientsMax() {
     return Math.clamp(heapBytes >> 20, 1, 10_000);
   }
@@ -193,9 +168,8 @@ public record Memory(
     return Math.min(64L << 20, heapBytes / 16);
   }
 
-  /** Messages that wait for any peer. */
   public long linkBytesMax() {
-    return heapBytes / 4;
+    return of(MemoryUse.LINKS).bytesMax();
   }
 
   /** With more than this waiting for peers, what can wait is not sent. */

@@ -3,6 +3,7 @@ package dev.dunlin.engine.gateway;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,10 +19,10 @@ final class Backlogs {
    */
   static long trim(Collection<Feed> feeds, Memory memory) {
     long heldBytes = weigh(feeds, 0);
-    if (heldBytes <= memory.backlogBytesMax()) {
+    if (heldBytes <= memory.of(MemoryUse.SUBSCRIBERS).bytesMax()) {
       return heldBytes;
     }
-    while (weigh(feeds, memory.answerBytesMax()) > memory.backlogBytesMax()) {
+    while (weigh(feeds, memory.answerBytesMax()) > memory.of(MemoryUse.SUBSCRIBERS).bytesMax()) {
       List<Subscriber> behind =
           feeds.stream()
               .flatMap(feed -> feed.subscribers.stream())
@@ -35,7 +36,7 @@ final class Backlogs {
               new SqlException(
                   SqlState.OVERLOADED,
                   "this node's subscribers fell more than %d MB behind, and the slowest was cut off"
-                      .formatted(memory.backlogBytesMax() >> 20)));
+                      .formatted(memory.of(MemoryUse.SUBSCRIBERS).bytesMax() >> 20)));
     }
 
     return weigh(feeds, 0);

@@ -25,8 +25,6 @@ import java.util.Set;
  * compiled, and does so again at each start. So one that does not fit must never be logged.
  */
 final class CatalogWeight {
-  private static final int HEAP_PART = 5;
-
   /**
    * It is held as objects, and a catalog snapshot has its plan three times. Several shards save
    * that at once.
@@ -66,14 +64,14 @@ final class CatalogWeight {
   }
 
   /** Throws an error for the client if there is no room for so many more bytes. */
-  void checkRoomFor(long bytes, EpochCatalog epochCatalog, long heapBytes) {
+  void checkRoomFor(long bytes, EpochCatalog epochCatalog, long bytesMax) {
     weigh(epochCatalog, Integer.MAX_VALUE);
     long total = weighedBytes + bytes;
-    if (total > heapBytes / HEAP_PART) {
+    if (total > bytesMax) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED,
               "with this one, the definitions of tables and views would take over %d MB of each node's memory"
-                  .formatted((heapBytes / HEAP_PART) >> 20))
+                  .formatted(bytesMax >> 20))
           .withDetail(
               "Drop some, keep long lists of constants in a table, or give the nodes more memory.");
     }

@@ -6,8 +6,9 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.Ticket;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.engine.machine.catalog.DraftCatalog;
@@ -58,12 +59,12 @@ final class Definitions {
 
   private final Set<Long> starved = new HashSet<>();
   private final CatalogWeight catalogWeight = new CatalogWeight();
-  private final RequestMemory.Account catalogBytes;
+  private final MemoryAccount catalogBytes;
 
   Definitions(GatewayContext gatewayContext, ScatterGather scatterGather) {
     this.gatewayContext = gatewayContext;
     this.scatterGather = scatterGather;
-    catalogBytes = gatewayContext.memory.requests().newFirmAccount();
+    catalogBytes = gatewayContext.memory.of(MemoryUse.DEFINITIONS);
   }
 
   /**
@@ -116,7 +117,7 @@ final class Definitions {
         catalogWeight.checkRoomFor(
             weight + pending.values().stream().mapToLong(Pending::weight).sum(),
             gatewayContext.epochCatalog(),
-            gatewayContext.memory.heapBytes());
+            catalogBytes.bytesMax());
       }
     } catch (SqlException error) {
       result.completeExceptionally(error);

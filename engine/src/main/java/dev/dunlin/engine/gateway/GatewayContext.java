@@ -6,10 +6,11 @@ import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.machine.catalog.EpochCatalog;
@@ -73,10 +74,10 @@ final class GatewayContext {
   final AtomicInteger differenceCount = new AtomicInteger();
 
   /** What clients' threads have encoded of writes that they have yet to hand to the event loop. */
-  final RequestMemory.Account encoding;
+  final MemoryAccount encoding;
 
   /** What subscribers have not read, as of the last tick. */
-  final RequestMemory.Account unread;
+  final MemoryAccount unread;
 
   private long lostAtMillis;
   private @Nullable EpochCatalog rules;
@@ -100,8 +101,8 @@ final class GatewayContext {
     clock = new GatewayClock(environment);
     queries = environment.queries();
     memory = environment.memory();
-    encoding = memory.requests().newAccount();
-    unread = memory.requests().newAccount();
+    encoding = memory.of(MemoryUse.ENCODING);
+    unread = memory.of(MemoryUse.SUBSCRIBERS);
     this.environment = environment;
     tickets = new AtomicLong(environment.random().nextLong() >>> 2);
   }

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.ShardId;
 import dev.dunlin.core.SqlException;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.machine.protocol.Allowance;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Question;
@@ -107,11 +108,11 @@ final class ScatterGather {
   private final Deque<Withdrawn> withdrawn = new ArrayDeque<>();
 
   /** The answers that have come and are not done with. Queries give theirs back on any thread. */
-  private final RequestMemory.Account held;
+  private final MemoryAccount held;
 
   ScatterGather(GatewayContext gatewayContext) {
     this.gatewayContext = gatewayContext;
-    held = gatewayContext.memory.requests().newAccount();
+    held = gatewayContext.memory.of(MemoryUse.ANSWERS);
   }
 
   /** Long queries do not count, or a crowd of them would keep everybody else's reads out. */
@@ -296,10 +297,7 @@ final class ScatterGather {
     Memory memory = gatewayContext.memory;
     return new Allowance(
         memory.answerBytesMax(),
-        own ->
-            held.heldBytes() <= memory.answerBytesMax()
-                && held.admits(own)
-                && memory.admitsAnswer(own));
+        own -> !held.isOverdrawn() && held.admits(own) && memory.admitsAnswer(own));
   }
 
   /** Closes a question, and stops the shards that may still be working on it. */

@@ -101,7 +101,7 @@ final class ShardWrite {
    */
   long encode(GatewayContext gatewayContext, long bytesBefore) {
     long bytes = bytesBefore;
-    long copiesMax = gatewayContext.memory.oneWriteBytesMax();
+    long copiesMax = gatewayContext.encoding.bytesMax();
     long ownBytes = -1;
     ShardWrite ahead = copy();
     gatewayContext.encoding.add(bytes);
@@ -126,7 +126,7 @@ final class ShardWrite {
 
   /** All writes that are being encoded share the room for copies. */
   private static void checkCopies(long bytes, long ownBytes, GatewayContext gatewayContext) {
-    long bytesMax = gatewayContext.memory.oneWriteBytesMax() + ownBytes;
+    long bytesMax = gatewayContext.encoding.bytesMax() + ownBytes;
     if (bytes > bytesMax) {
       throw new SqlException(
               SqlState.LIMIT_EXCEEDED, "the write's rows take over %d MB".formatted(bytesMax >> 20))

@@ -9,6 +9,7 @@ import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.dataflow.Suspension;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.Spool;
 import dev.dunlin.engine.machine.catalog.PartialVersions;
 import dev.dunlin.plan.AddedColumns;
@@ -108,7 +109,7 @@ final class SubscriberBuffer implements EpochChanges {
 
   /** How far its subscriber may fall behind. */
   long bytesMax() {
-    return Math.min(BEHIND_BYTES_MAX, gatewayContext.memory.backlogBytesMax());
+    return Math.min(BEHIND_BYTES_MAX, gatewayContext.memory.of(MemoryUse.SUBSCRIBERS).bytesMax());
   }
 
   synchronized boolean isEnded() {

@@ -2,7 +2,8 @@ package dev.dunlin.engine.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.WriteWaits;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Message;
@@ -55,13 +56,13 @@ final class Writes {
   private final Deque<Paused> paused = new ArrayDeque<>();
 
   private final WritePhases phases;
-  private final RequestMemory.Account held;
+  private final MemoryAccount held;
   private long awaitedCheckpointAtMillis = Long.MIN_VALUE;
 
   /** {@code isInTenure} first gives up the writes of any tenure that has ended. */
   Writes(GatewayContext gatewayContext, BooleanSupplier isInTenure) {
     this.gatewayContext = gatewayContext;
-    held = gatewayContext.memory.requests().newFirmAccount();
+    held = gatewayContext.memory.of(MemoryUse.WRITES);
     writeAdmission = new WriteAdmission(gatewayContext.memory);
     registrations = new Registrations(gatewayContext);
     phases = new WritePhases(gatewayContext, writeAdmission, new Room(), isInTenure);
@@ -97,7 +98,7 @@ final class Writes {
     boolean isExcused = cluster == null || stalls.excuse(gatewayContext.nowMillis());
     // Those that fill the queue may be waiting for this very write.
     if (!write.kind.continues()
-        && (held.heldBytes() > gatewayContext.memory.heldWriteBytesMax()
+        && (held.isOverdrawn()
             || (cluster != null && cluster.isBehindWithCheckpoints()))) {
       if (!isExcused) {
         shedding.refusedOne(gatewayContext.nowMillis());

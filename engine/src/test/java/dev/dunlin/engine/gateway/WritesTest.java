@@ -190,7 +190,7 @@ class WritesTest {
     assertThat(gateway.gatewayContext.encoding.heldBytes()).isZero();
 
     // As if other threads were in the middle of such writes.
-    gateway.gatewayContext.encoding.set(gateway.gatewayContext.memory.oneWriteBytesMax());
+    gateway.gatewayContext.encoding.set(gateway.gatewayContext.encoding.bytesMax());
     Mutation few = new Mutation.Insert(rows.build().slice(0, 20), false);
     assertThatThrownBy(() -> gateway.start(forms, few, false, STAYING).isDone())
         .hasFieldOrPropertyWithValue("state", SqlState.OUT_OF_MEMORY);

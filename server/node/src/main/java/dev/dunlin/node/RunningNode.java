@@ -8,6 +8,7 @@ import dev.dunlin.engine.Engine;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.machine.protocol.Routes;
 import dev.dunlin.overlay.Origin;
 import dev.dunlin.overlay.Roster;
@@ -336,7 +337,7 @@ public final class RunningNode implements AutoCloseable {
       keep(membershipThread);
     }
     Workers workers =
-        keep(new Workers(options.cores(), options.directory(), memory.requests(), guard));
+        keep(new Workers(options.cores(), options.directory(), memory.of(MemoryUse.QUERIES), guard));
     LinkRouter links = connect(origin.address(), cluster, tls, memory, eventLoop, membershipThread);
     Commentary commentary = new Commentary(() -> database().status(), eventLoop);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -1,7 +1,7 @@
 package dev.dunlin.node;
 
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.core.meter.MeterHost;
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
 import dev.dunlin.engine.api.Environment;
 import java.nio.file.Path;
@@ -25,8 +25,6 @@ import java.util.stream.Stream;
  */
 final class Workers implements AutoCloseable {
 
-  /** The parts of the heap that one-off queries share, and that a view may fill in a burst. */
-  private static final int STATEMENT_PART = 4;
 
   private static final int VIEW_PART = 32;
 
@@ -48,12 +46,12 @@ final class Workers implements AutoCloseable {
   private final ExecutorService forQueries;
 
   /** {@code directory} keeps what its next start should know of how it has ended. */
-  Workers(int cores, Path directory, RequestMemory requests, Guard guard) {
+  Workers(int cores, Path directory, MemoryAccount queries, Guard guard) {
     suspects = new Suspects(directory.resolve("suspects"));
     failedStarts = new FailedStarts(directory, suspects.barsAny());
     this.guard = guard;
     long heapBytes = Runtime.getRuntime().maxMemory();
-    StatementMemory memory = new StatementMemory(heapBytes / STATEMENT_PART, requests);
+    StatementMemory memory = new StatementMemory(queries);
     background = new Background(Math.ceilDiv(cores, 2), memory, guard);
     AtomicReference<List<Object>> stops = new AtomicReference<>(List.of());
     ThreadFactory threads =

@@ -6,6 +6,7 @@ import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.rows.room.ClientMemory;
 import dev.dunlin.rows.room.OpenFiles;
 import dev.dunlin.serve.direct.DirectLogin;
@@ -59,7 +60,7 @@ public final class ClientServer {
       List<String> hosts) {
     database = monitor.database();
     logins = new Logins(database, admin);
-    clientMemory = new ClientMemory(memory.clientBytesMax(), scratch, memory.requests());
+    clientMemory = new ClientMemory(memory, MemoryUse.SESSIONS, scratch);
     Seats.Pool seats = new Seats.Pool(OpenFiles.forClients(), memory.clientsMax());
     directSeats = new Seats(seats);
     Sharing sharing =

@@ -1,9 +1,9 @@
 package dev.dunlin.engine.replica.resident;
 
 import dev.dunlin.checkpoint.Room;
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.Footprint;
 import dev.dunlin.overlay.Founding;
@@ -50,7 +50,6 @@ public final class ResourcePressure {
 
   private final Environment environment;
   private final LocalShards localShards;
-  private final RequestMemory.Account firmBytes;
 
   private boolean isFull;
   private boolean isTight;
@@ -74,7 +73,6 @@ public final class ResourcePressure {
   public ResourcePressure(Environment environment, LocalShards localShards) {
     this.environment = environment;
     this.localShards = localShards;
-    firmBytes = environment.memory().requests().newFirmAccount();
   }
 
   /** The {@link Shortage#bit bits} of the last review. */
@@ -281,10 +279,14 @@ public final class ResourcePressure {
 
   /** Says whether writes are to wait for it. That helps only while they have much under way. */
   private boolean reviewJointLimit(Memory memory) {
-    long passingBytes = recentBytes + environment.network().waitingBytes();
-    firmBytes.set(
-        passingBytes + Math.max(0, localShards.unevictableBytes() - memory.cacheBytesMin()));
-    return memory.requests().isOverdrawn() && passingBytes > memory.recentBytesMax() / 2;
+    long waitingBytes = environment.network().waitingBytes();
+    memory.of(MemoryUse.RECENT).set(recentBytes);
+    memory.of(MemoryUse.LINKS).set(waitingBytes);
+    memory
+        .of(MemoryUse.PINNED_CACHES)
+        .set(Math.max(0, localShards.unevictableBytes() - memory.cacheBytesMin()));
+    return memory.of(MemoryUse.FIRM).isOverdrawn()
+        && recentBytes + waitingBytes > memory.recentBytesMax() / 2;
   }
 
   private void reviewCause() {

@@ -6,6 +6,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.disk.Scratch;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
@@ -47,11 +48,11 @@ public final class ConnectorHost implements AutoCloseable {
 
   public ConnectorHost(Database database, Scratch scratch, RejectCounter rejects) {
     memory =
-        new ClientMemory(database.memory().clientBytesMax(), scratch, database.memory().requests());
+        new ClientMemory(database.memory(), MemoryUse.CONNECTORS, scratch);
     this.rejects = rejects;
     this.database = database;
-    budget = new SourceBudget(database.memory().requests());
-    sinkBudget = new SinkBudget(database.memory().requests());
+    budget = new SourceBudget(database.memory().of(MemoryUse.SOURCES));
+    sinkBudget = new SinkBudget(database.memory().of(MemoryUse.SINKS));
     Thread.ofVirtual().name("connectors").start(this::run);
   }
 

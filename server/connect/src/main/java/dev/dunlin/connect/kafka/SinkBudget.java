@@ -1,6 +1,6 @@
 package dev.dunlin.connect.kafka;
 
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import java.util.concurrent.Semaphore;
@@ -12,7 +12,6 @@ final class SinkBudget {
   static final int BUFFER_BYTES = 8 << 20;
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long KEYS_BYTES_MAX = HEAP_BYTES / 6;
   private static final long IDLE_BYTES_MAX = HEAP_BYTES / 32;
   private static final int BATCH_BYTES_MIN = 256;
   private static final int BATCH_BYTES_MAX = 128 << 10;
@@ -23,10 +22,10 @@ final class SinkBudget {
   private static final long WAIT_MILLIS = 5;
 
   private final Semaphore turns = new Semaphore(WRITERS_MAX, true);
-  private final RequestMemory.Account keys;
+  private final MemoryAccount keys;
 
-  SinkBudget(RequestMemory memory) {
-    keys = memory.newFirmAccount();
+  SinkBudget(MemoryAccount keys) {
+    this.keys = keys;
   }
 
   /**
@@ -62,7 +61,7 @@ final class SinkBudget {
 
   /** Counts keys, or with a negative number gives them back. Says whether all that count fit. */
   boolean holdKeys(long bytes) {
-    return keys.add(bytes) <= KEYS_BYTES_MAX;
+    return keys.add(bytes) <= keys.bytesMax();
   }
 
   private static Stream<Connector> sinks(Connectors connectors) {

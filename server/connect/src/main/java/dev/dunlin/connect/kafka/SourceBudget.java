@@ -1,7 +1,7 @@
 package dev.dunlin.connect.kafka;
 
 import dev.dunlin.core.RowBytes;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.Connectors;
 import java.nio.ByteBuffer;
@@ -28,10 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceBudget {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-  private static final long UNPACKED_BYTES_MAX = HEAP_BYTES / 8;
   private static final long FETCHED_BYTES_MAX = HEAP_BYTES / 16;
   private static final long BATCH_BYTES_MAX = 80 << 20;
-  private static final long STRETCHED_BYTES_MAX = Math.min(UNPACKED_BYTES_MAX, 1 << 30);
+  private static final long STRETCHED_BYTES_MAX = 1 << 30;
   private static final int FETCH_BYTES_MIN = 16 << 10;
   private static final int FETCH_BYTES_MAX = 4 << 20;
 
@@ -49,7 +48,7 @@ final class SourceBudget {
   private static final long WAIT_MILLIS = 10;
   private static final long SILENT_WAIT_MILLIS_MAX = 30_000;
 
-  private final RequestMemory.Account unpacked;
+  private final MemoryAccount unpacked;
   private final LargeAnswers largeAnswers = new LargeAnswers(FETCHED_BYTES_MAX);
   private final AtomicInteger holders = new AtomicInteger();
 
@@ -58,8 +57,8 @@ final class SourceBudget {
 
   private volatile long awaitedAtMillis = Shift.nowMillis() - SILENT_WAIT_MILLIS_MAX;
 
-  SourceBudget(RequestMemory memory) {
-    unpacked = memory.newFirmAccount();
+  SourceBudget(MemoryAccount unpacked) {
+    this.unpacked = unpacked;
   }
 
   /** Whether some reader is waiting for room. */
@@ -183,14 +182,14 @@ final class SourceBudget {
     boolean hasRoom() {
       if (isStretched) {
         return !isTooLarge()
-            && unpacked.heldBytes() < (hasTurn() ? UNPACKED_BYTES_MAX * 3 / 2 : UNPACKED_BYTES_MAX);
+            && unpacked.heldBytes() < (hasTurn() ? unpacked.bytesMax() * 3 / 2 : unpacked.bytesMax());
       }
-      return gatheredBytes < shareBytes() && unpacked.heldBytes() < UNPACKED_BYTES_MAX;
+      return gatheredBytes < shareBytes() && unpacked.heldBytes() < unpacked.bytesMax();
     }
 
     /** Whether the batch could not grow even if no other reader held anything. */
     boolean isTooLarge() {
-      return gatheredBytes >= STRETCHED_BYTES_MAX;
+      return gatheredBytes >= Math.min(unpacked.bytesMax(), STRETCHED_BYTES_MAX);
     }
 
     /**
@@ -220,7 +219,7 @@ final class SourceBudget {
     /** The readers that are busy have equal shares, each of two batches. */
     private long shareBytes() {
       return Math.min(
-          UNPACKED_BYTES_MAX / (2L * Math.max(readersMin, holders.get())), BATCH_BYTES_MAX);
+          unpacked.bytesMax() / (2L * Math.max(readersMin, holders.get())), BATCH_BYTES_MAX);
     }
 
     /** Only a reader that holds nothing waits here, or readers could wait for each other. */

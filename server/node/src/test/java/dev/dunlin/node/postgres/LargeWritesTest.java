@@ -16,6 +16,7 @@ import dev.dunlin.engine.api.Caller;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.node.Layout;
 import dev.dunlin.node.TestCluster;
 import dev.dunlin.plan.Catalog;
@@ -746,7 +747,7 @@ class LargeWritesTest {
           IntStream.range(0, ROWS)
               .mapToObj(id -> id + "," + "x".repeat(200) + id + "\n")
               .collect(Collectors.joining());
-      assertThat((long) csv.length()).isGreaterThan(memory.clientBytesMax());
+      assertThat((long) csv.length()).isGreaterThan(memory.of(MemoryUse.SESSIONS).bytesMax());
       CopyManager copies = db.unwrap(PGConnection.class).getCopyAPI();
       String copy = "COPY t FROM STDIN (FORMAT csv)";
 

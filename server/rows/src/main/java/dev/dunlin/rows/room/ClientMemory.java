@@ -4,7 +4,9 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
 import dev.dunlin.core.disk.Scratch;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 
 /**
  * The memory that all of a node's sessions may hold: messages as they come, statements as they are
@@ -16,24 +18,25 @@ public final class ClientMemory {
   private static final int LASTING_PART = 4;
   private static final int TRANSACTION_PART = 16;
 
-  /** This makes an eighth of the heap. */
-  private static final int FILTER_EIGHTHS = 3;
-
   private final long bytesMax;
   private final Scratch disk;
   private final FilterMemory filters;
-  private final RequestMemory.Account heldByAll;
+  private final MemoryAccount heldByAll;
 
   /** With no disk to spill to. */
   public ClientMemory(long bytesMax) {
-    this(bytesMax, new MemoryScratch(() -> true), RequestMemory.unlimited());
+    this(new MemoryAccount(bytesMax), new MemoryAccount(bytesMax), new MemoryScratch(() -> true));
   }
 
-  public ClientMemory(long bytesMax, Scratch disk, RequestMemory requests) {
-    heldByAll = requests.newAccount();
-    this.bytesMax = bytesMax;
+  public ClientMemory(Memory memory, MemoryUse use, Scratch disk) {
+    this(memory.of(use), memory.of(MemoryUse.FILTERS), disk);
+  }
+
+  private ClientMemory(MemoryAccount heldByAll, MemoryAccount ofFilters, Scratch disk) {
+    this.heldByAll = heldByAll;
     this.disk = disk;
-    filters = new FilterMemory(bytesMax / 8 * FILTER_EIGHTHS, requests);
+    bytesMax = heldByAll.bytesMax();
+    filters = new FilterMemory(ofFilters);
   }
 
   /** Past this, a transaction's writes go to {@link #disk}. */

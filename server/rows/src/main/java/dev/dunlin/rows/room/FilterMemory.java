@@ -2,7 +2,7 @@ package dev.dunlin.rows.room;
 
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.core.meter.MemoryAccount;
 
 /**
  * One kind of rows that a node's filtered subscriptions keep, such as those that they have shown.
@@ -11,12 +11,12 @@ import dev.dunlin.core.meter.RequestMemory;
  */
 public final class FilterMemory {
   private final long bytesMax;
-  private final RequestMemory.Account heldByAll;
+  private final MemoryAccount heldByAll;
   private int holderCount;
 
-  public FilterMemory(long bytesMax, RequestMemory requests) {
-    this.bytesMax = bytesMax;
-    heldByAll = requests.newAccount();
+  public FilterMemory(MemoryAccount heldByAll) {
+    this.heldByAll = heldByAll;
+    bytesMax = heldByAll.bytesMax();
   }
 
   public Share open() {

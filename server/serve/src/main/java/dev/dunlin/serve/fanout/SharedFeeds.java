@@ -8,6 +8,7 @@ import dev.dunlin.core.Field;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.rows.room.FilterMemory;
 import java.util.ArrayList;
@@ -67,8 +68,8 @@ public final class SharedFeeds {
   private final Map<Kind, List<SharedFeed>> feeds = new HashMap<>();
 
   public SharedFeeds(Memory memory, LongAdder subscriberCount, LongSupplier nanoClock) {
-    keptMemory = new FilterMemory(memory.sharedFeedBytesMax(), memory.requests());
-    waitingMemory = new FilterMemory(memory.sharedFeedBytesMax(), memory.requests());
+    keptMemory = new FilterMemory(memory.of(MemoryUse.SHARED_FEEDS));
+    waitingMemory = new FilterMemory(memory.of(MemoryUse.TAPS));
     this.subscriberCount = subscriberCount;
     this.nanoClock = nanoClock;
   }

@@ -1,7 +1,9 @@
 package dev.dunlin.serve.monitor;
 
 import dev.dunlin.core.SqlException;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.NodeStatus;
 import dev.dunlin.engine.api.VersionWaits;
 import dev.dunlin.engine.api.ViewState;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -55,10 +58,17 @@ public final class Monitor {
     addClusterGauges();
     addViewGauges();
     addWaitCounters();
+    inner.memory().accounts().forEach(this::addGauges);
     gauge("dunlin.cores", "The cores that this node was told to use", () -> cores);
     gauge("dunlin.heap.used.bytes", "The heap in use, with its garbage", this::heapBytes);
     gauge("dunlin.heap.max.bytes", "The most that the heap may take", runtime::maxMemory);
     counter("process.cpu.seconds", "The CPU time of this process", () -> (double) cpuNanos() / 1e9);
+  }
+
+  private void addGauges(MemoryUse use, MemoryAccount account) {
+    String label = use.name().toLowerCase(Locale.ROOT);
+    gauge("dunlin.memory.bytes", "What one use of the heap holds", account::heldBytes, "use", label);
+    gauge("dunlin.memory.max.bytes", "The limit of that use", account::bytesMax, "use", label);
   }
 
   /** What clients should be given, so that they are counted. */

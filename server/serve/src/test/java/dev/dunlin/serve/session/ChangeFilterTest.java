@@ -12,7 +12,8 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.core.disk.MemoryScratch;
-import dev.dunlin.core.meter.RequestMemory;
+import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
 import dev.dunlin.expr.Ops;
@@ -34,9 +35,9 @@ class ChangeFilterTest {
           List.of(0),
           List.of(ONE, ONE));
 
-  private final RequestMemory requests = new RequestMemory(HEAP_BYTES, HEAP_BYTES);
+  private final Memory heap = new Memory(HEAP_BYTES, () -> false);
   private final ClientMemory memory =
-      new ClientMemory(HEAP_BYTES / 3, new MemoryScratch(() -> true), requests);
+      new ClientMemory(heap, MemoryUse.SESSIONS, new MemoryScratch(() -> true));
 
   @Test
   void largeFiltersAreEndedOnceAllHoldTooMuchAndASmallOneGoesOn() {
@@ -53,13 +54,13 @@ class ChangeFilterTest {
         }
       }
       insert(small, id / 50);
-      assertThat(HEAP_BYTES - requests.spareBytes()).isBetween(1L, HEAP_BYTES / 8);
+      assertThat(heap.of(MemoryUse.ALL).heldBytes()).isBetween(1L, HEAP_BYTES / 8);
     }
 
     assertThat(large).hasSizeBetween(1, 3);
     large.forEach(ChangeFilter::close);
     small.close();
-    assertThat(requests.spareBytes()).isEqualTo(HEAP_BYTES);
+    assertThat(heap.of(MemoryUse.ALL).heldBytes()).isZero();
   }
 
   private ChangeFilter newFilter() {

@@ -12,6 +12,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.Type;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Functions;
@@ -70,7 +71,7 @@ class SharedFeedsTest {
   @ValueSource(ints = {1, 100_000, 400_000, 1_000_000, 100_000_000})
   void everyCopyIsExactAtEveryVersionThatItIsGiven(int heapBytes) {
     startWith(heapBytes);
-    long spareBytes = memory.requests().spareBytes();
+    long spareBytes = memory.of(MemoryUse.ALL).spareBytes();
     Random random = new Random(heapBytes);
     List<Client> clients = new ArrayList<>();
     for (int step = 0; step < 400; step++) {
@@ -102,7 +103,7 @@ class SharedFeedsTest {
     clients.forEach(client -> client.subscription.close());
     assertThat(openSources()).isZero();
     assertThat(counted.sum()).isZero();
-    assertThat(memory.requests().spareBytes()).isEqualTo(spareBytes);
+    assertThat(memory.of(MemoryUse.ALL).spareBytes()).isEqualTo(spareBytes);
   }
 
   @Test

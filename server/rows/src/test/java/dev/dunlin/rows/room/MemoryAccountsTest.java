@@ -7,22 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.disk.MemoryScratch;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.core.meter.MeterHost;
-import dev.dunlin.core.meter.RequestMemory;
 import dev.dunlin.core.meter.StatementMemory;
 import dev.dunlin.core.meter.StatementMeter;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
-class RequestMemoryTest {
+class MemoryAccountsTest {
   private static final long MB = 1 << 20;
 
   private final Memory memory = new Memory(240 * MB, () -> false);
   private final ClientMemory sessions =
-      new ClientMemory(memory.clientBytesMax(), new MemoryScratch(() -> true), memory.requests());
-  private final MeterHost host = new MeterHost(new StatementMemory(60 * MB, memory.requests())) {};
+      new ClientMemory(memory, MemoryUse.SESSIONS, new MemoryScratch(() -> true));
+  private final MeterHost host = new MeterHost(new StatementMemory(memory.of(MemoryUse.QUERIES))) {};
 
   @Test
   void sessionsAndQueriesThatEachFitTheirShareDoNotFitTogether() {
@@ -49,7 +50,7 @@ class RequestMemoryTest {
   @Test
   void requestsAndCachesGetOnlyWhatTheOtherUsesLeave() {
     long fixedBytes = 60 * MB;
-    RequestMemory.Account firm = memory.requests().newFirmAccount();
+    MemoryAccount firm = memory.of(MemoryUse.RECENT);
     for (long firmBytes = 0; firmBytes <= 100 * MB; firmBytes += 10 * MB) {
       firm.set(firmBytes);
       try (ClientMemory.Share copy = sessions.open("this COPY");
