@@ -2,6 +2,7 @@ package dev.dunlin.sim.world;
 
 import static dev.dunlin.core.Invariants.check;
 
+import java.util.function.IntToLongFunction;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -408,6 +409,45 @@ public final class NodeProcess {
           @Override
           public long passBytesMax(long recentBytesMax) {
             return bytes;
+          }
+        };
+  }
+
+  /**
+   * From now on its meters have clocks, so that views are charged for their time.
+   *
+   * @param rowNanos by an operator's number, what it takes for each row that a stage has been given
+   */
+  public void meterOperators(IntToLongFunction rowNanos) {
+    meters =
+        new MeterHost(MeterHost.current().statementMemory()) {
+          private long unpaidRows;
+          private int operator;
+
+          @Override
+          public void noteRows(int rowCount) {
+            unpaidRows += rowCount;
+          }
+
+          @Override
+          public void running(int next) {
+            operator = next;
+          }
+
+          /** An operator's slice is timed between two calls, and the first makes it pay. */
+          @Override
+          public long cpuNanos() {
+            long before = cpu.totalNanos();
+            if (operator >= 0) {
+              cpu.spend(unpaidRows * rowNanos.applyAsLong(operator));
+              unpaidRows = 0;
+            }
+            return before;
+          }
+
+          @Override
+          public long elapsedNanos() {
+            return 1_000 * (scheduler.nowMicros() + cpu.taskMicros());
           }
         };
   }
