@@ -216,7 +216,7 @@ final class Requests {
               () ->
                   epochs.canAnswer(shard)
                       && (host.areAllAware() || !(ask.question() instanceof Question.Governs)),
-              () -> localShards.worker(shard).reads().ask(ask, allowance));
+              () -> ask(shard, ask, allowance));
         }
       }
       case Message.AskOne one ->
@@ -243,6 +243,21 @@ final class Requests {
       task.run();
     } else {
       held.add(new Held(isVoid, isDue, task));
+    }
+  }
+
+  /** A read of nothing only asks whether the shard is there, and waits for no worker's turn. */
+  private void ask(ShardId shard, Message.Ask ask, Allowance allowance) {
+    if (ask.question() instanceof Question.Rows rows
+        && rows.fragments().isEmpty()
+        && ask.version() <= localShards.localShard(shard).finished()) {
+      eventLoop.execute(() -> {
+        if (!abandoned) {
+          run.reply(ask.gateway(), new Message.Answered(ask.ticket(), shard, List.of()));
+        }
+      });
+    } else {
+      localShards.worker(shard).reads().ask(ask, allowance);
     }
   }
 

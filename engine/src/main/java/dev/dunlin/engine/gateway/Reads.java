@@ -418,8 +418,7 @@ final class Reads {
       return true;
     }
     List<RelationId> table =
-        cluster.epochCatalog().catalog().relations().stream()
-            .filter(Relation.Table.class::isInstance)
+        cluster.epochCatalog().catalog().tables().stream()
             .map(Relation::id)
             .limit(1)
             .toList();

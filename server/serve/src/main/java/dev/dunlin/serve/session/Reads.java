@@ -105,6 +105,7 @@ record Reads(Session session) {
 
   private Rows select(Query asked, Query query, boolean latest, ClientMemory.Share share)
       throws IOException {
+    Runnable confirmGrants = latest ? session.beginConfirmingGrants() : session::confirmGrants;
     Database.Answer answer;
     try {
       long floor = session.versions().floor();
@@ -115,7 +116,7 @@ record Reads(Session session) {
     try {
       if (latest || answer.stale()) {
         // A lookup may have asked only this node's own shards.
-        session.confirmGrants();
+        confirmGrants.run();
       }
       session.checkBinding();
       saw(query, answer);

@@ -4,6 +4,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.access.Limit;
 import dev.dunlin.plan.access.User;
 import dev.dunlin.rows.room.ClientMemory;
@@ -20,11 +21,14 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** All that is remembered for one SQL client. Only its own thread may call, but for cancel. */
 public final class Session implements AutoCloseable {
+  private static final long BRIEF_READ_NANOS = 100_000_000;
+
   static final String WARNING = "01000";
 
   private final Database database;
@@ -418,6 +422,25 @@ public final class Session implements AutoCloseable {
     if (principal.knownId() != User.ADMIN.id()) {
       var _ = Catalogs.confirmed(database);
     }
+  }
+
+  /**
+   * Gives what to run in place of {@link #confirmGrants} after a read that is about to begin. The
+   * two then take one round trip together. A long read is confirmed again at its end.
+   */
+  Runnable beginConfirmingGrants() {
+    if (principal.knownId() == User.ADMIN.id()) {
+      return this::confirmGrants;
+    }
+    long startNanos = System.nanoTime();
+    CompletableFuture<Catalog> confirming = database.confirmCatalog();
+    return () -> {
+      if (System.nanoTime() - startNanos < BRIEF_READ_NANOS) {
+        var _ = Catalogs.outcome(confirming);
+      } else {
+        confirmGrants();
+      }
+    };
   }
 
   Optional<LastInsert> lastInsert() {
