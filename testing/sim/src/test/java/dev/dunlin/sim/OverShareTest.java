@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.dunlin.core.Batch;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ViewState;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Machine;
@@ -44,6 +45,7 @@ class OverShareTest {
   private int rowCount;
   private int batchRows;
   private long costlyRowNanos;
+  private long suspendedAtMicros;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", Event.values().length));
@@ -66,14 +68,12 @@ class OverShareTest {
     long rowNanos = (long) (overload * nodes * BATCH_MICROS * 1_000 / batchRows);
 
     overloadUntilSuspended(rowNanos);
-    assertThat(secondsUntilBack()).isBetween(8L, 14L);
+    assertThat(secondsUntilRebuild()).isBetween(9L, 11L);
 
     overloadUntilSuspended(rowNanos);
-    long fromMicros = console.scheduler.nowMicros();
     console.scheduler.runFor(random.nextLong(3_000_000));
     cause(Event.values()[(int) (seed % Event.values().length)]);
-    long eventSeconds = (console.scheduler.nowMicros() - fromMicros) / 1_000_000;
-    assertThat(eventSeconds + secondsUntilBack()).isBetween(17L, 24L);
+    assertThat(secondsUntilRebuild()).isBetween(19L, 21L);
     assertThat(rowsOf("TABLE costly")).containsExactlyInAnyOrderElementsOf(rowsOf(COSTLY));
     assertThat(rowsOf("TABLE rule")).isEqualTo(rowsOf(RULE));
     assertThat(console.countRows(database(), "TABLE pay")).isEqualTo(rowCount);
@@ -97,6 +97,7 @@ class OverShareTest {
                           .toList())));
       console.scheduler.runFor(BATCH_MICROS);
     }
+    suspendedAtMicros = console.scheduler.nowMicros();
     assertThat(console.outcomes(writes)).containsOnly(Console.DONE);
     costlyRowNanos = 0;
   }
@@ -123,17 +124,21 @@ class OverShareTest {
     machines.forEach(machine -> console.cluster.stop(machine, Cluster.Ending.KILL));
     console.scheduler.runFor(3_000_000);
     machines.forEach(console.cluster::start);
-    console.awaitUntil(console.cluster::isServing);
+    console.awaitUntil(console.cluster::isHealthy);
   }
 
   private boolean isSuspended() {
     return !database().viewStates().isEmpty();
   }
 
-  private long secondsUntilBack() {
-    long fromMicros = console.scheduler.nowMicros();
+  /** It then waits until the view is live too. */
+  private long secondsUntilRebuild() {
+    console.awaitUntil(() ->
+        !isSuspended()
+            || database().viewStates().stream().anyMatch(ViewState.Building.class::isInstance));
+    long micros = console.scheduler.nowMicros() - suspendedAtMicros;
     console.awaitUntil(() -> !isSuspended());
-    return (console.scheduler.nowMicros() - fromMicros) / 1_000_000;
+    return Math.round(micros / 1e6);
   }
 
   private List<String> rowsOf(String sql) {
