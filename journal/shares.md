@@ -56,4 +56,4 @@ An earlier run at 80,000 a second refused nothing either. We have no run on a qu
 - Memory and disk have no shares, and one-off queries are charged to nobody.
 - The heap's shares in `Memory`, and the pacers of builds, moves and expiry, are still apart from this tree. They bound other things than views' CPU, and none was replaced.
 - Dumps have no protection of views, and no passwords. Backups have both.
-- The simulator does not draw overloads of this kind. `SharesTest` has one on real nodes, with a replace, migrations, a retention and a failover.
+- The simulator's general seeds have no clocks of CPU time. `OverShareTest` draws clusters and overloads with such clocks, and `SharesTest` has one overload on real nodes.

@@ -142,6 +142,10 @@ final class PassMeter extends Meter {
 
   private long turnNanos;
 
+  /** To find that out visits all of a call. */
+  private final IdentityHashMap<Object, Boolean> openEnded = new IdentityHashMap<>(0);
+
+
   private long chargedBytes;
   private long passNanos;
   private long inputRows;
@@ -408,7 +412,7 @@ final class PassMeter extends Meter {
     }
     if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
         && operator != null
-        && (callNanos.total > PLAIN_CALLS_NANOS_MAX || OpenEnded.isIn((Expr) call))) {
+        && (callNanos.total > PLAIN_CALLS_NANOS_MAX || openEnded.computeIfAbsent(call, _ -> OpenEnded.isIn((Expr) call)))) {
       stopUsersOf(call, Overrun.Kind.SLOW_EXPRESSION);
     }
   }

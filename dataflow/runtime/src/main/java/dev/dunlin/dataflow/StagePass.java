@@ -35,6 +35,9 @@ final class StagePass {
 
   private static final int PREFETCHED_MAX = 32;
 
+  /** The rows of a table that wait for their turns take at most this part of the recent changes. */
+  private static final int SCANNED_PART = 4;
+
   /** A storm's input is divided among its operators in slices of this many rows. */
   private static final int SPLIT_ROWS = 16_384;
 
@@ -60,6 +63,9 @@ final class StagePass {
 
   /** By operator. It takes its input only after these. */
   private final Map<Integer, Deque<PartitionRead>> partitionReads = new HashMap<>(0);
+
+  /** The same for a table. */
+  private final Map<Integer, Deque<ScannedRows>> scans = new HashMap<>(0);
 
   /** By operator, the rows that expire and that some reader needs. They come next. */
   private final Map<Integer, Steps> expiredRows = new HashMap<>(0);
@@ -351,9 +357,15 @@ final class StagePass {
         ScanDemand demand =
             ScanDemand.of(Step.concat(slice.gaining(), slice.losing()), epoch.plan)
                 .at(epoch.micros);
+        ScannedRows scanned =
+            new ScannedRows(
+                counted(out),
+                slice.gaining().size() + slice.losing().size(),
+                shard.recentBytesMax() / SCANNED_PART / handout.slices().size());
+        scans.computeIfAbsent(operator.number, _ -> new ArrayDeque<>()).add(scanned);
         var _ =
             own(() -> {
-              table.snapshot(epoch.number, slice.arc(), demand, counted(out));
+              table.snapshot(epoch.number, slice.arc(), demand, scanned::add);
               return false;
             });
       } else {
@@ -397,6 +409,7 @@ final class StagePass {
       }
       Running operator = queue.getFirst();
       long nanosBefore = operator.cpuNanos;
+      boolean isForBuild = epoch.hasStep() && worksForBuild(operator);
       boolean more =
           metered(
               operator,
@@ -404,7 +417,7 @@ final class StagePass {
                   operator.multiplies
                       ? advanceFused(operator, (Multiplier) operator.operatorInstance)
                       : advance(operator));
-      if (epoch.hasStep() && worksForBuild(operator)) {
+      if (isForBuild) {
         epoch.buildNanos += operator.cpuNanos - nanosBefore;
       }
       if (!more) {
@@ -420,11 +433,12 @@ final class StagePass {
     return done;
   }
 
-  /** A table has handed out all its rows by now. Other operators may do so in slices. */
+  /** Only a table's handouts can be told from its other work. */
   private boolean worksForBuild(Running operator) {
     return epoch.fills(operator.number)
-        || (!operator.node.taps().isEmpty()
-            && !(operator.operatorInstance instanceof OperatorInstance.Table));
+        || (operator.operatorInstance instanceof OperatorInstance.Table
+            ? scans.containsKey(operator.number)
+            : !operator.node.taps().isEmpty());
   }
 
   private void prefetch() {
@@ -494,6 +508,16 @@ final class StagePass {
   }
 
   private boolean advance(Running operator) {
+    Deque<ScannedRows> scanned = scans.isEmpty() ? null : scans.get(operator.number);
+    if (scanned != null) {
+      if (!own(scanned.getFirst()::advance)) {
+        scanned.removeFirst();
+      }
+      if (scanned.isEmpty()) {
+        scans.remove(operator.number);
+      }
+      return true;
+    }
     Deque<PartitionRead> reads =
         partitionReads.isEmpty() ? null : partitionReads.get(operator.number);
     if (reads != null && !reads.isEmpty()) {

@@ -153,6 +153,18 @@ class StallCasesTest {
         .allMatch(write -> write.state() == Future.State.SUCCESS);
   }
 
+  /** Each lookup of a user who is no administrator waits for that. */
+  @Test
+  void theCatalogIsConfirmedWhileEveryWorkerIsBusy() {
+    write("INSERT INTO ticks VALUES (0, '')");
+    console.scheduler.runFor(50 * TURN_MICROS);
+    console.cluster.processes().forEach(process -> process.setWorkerLag(100 * TURN_MICROS));
+
+    CompletableFuture<?> confirmed = database.confirmCatalog();
+    console.scheduler.runFor(10 * TURN_MICROS);
+    assertThat(confirmed).isCompleted();
+  }
+
   @Test
   void otherViewsOfItsStagePassTheSwitchOfALargeView() {
     console.define(database, VIEW + "v AS SELECT id, card FROM payments");
