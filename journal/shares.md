@@ -54,6 +54,6 @@ An earlier run at 80,000 a second refused nothing either. We have no run on a qu
 
 - A return is a trial: the view is built under whatever load there is, and suspended again if that is still too much.
 - Memory and disk have no shares, and one-off queries are charged to nobody.
-- The heap's shares in `Memory`, and the pacers of builds, moves and expiry, are still apart from this tree. They bound other things than views' CPU, and none was replaced.
+- The heap has [a tree of its own](memory-accounts.md), by use and not by role.
 - Dumps have no protection of views, and no passwords. Backups have both.
 - The simulator's general seeds have no clocks of CPU time. `OverShareTest` draws clusters and overloads with such clocks, and `SharesTest` has one overload on real nodes.

@@ -10,6 +10,6 @@
 
 **Not built.** Having scans wait while the memory is full. A few slow queries would then hold up every short scan for as long as they run.
 
-**Test.** `RequestMemoryTest`.
+**Test.** `MemoryAccountsTest`.
 
 **Cost.** In such a burst, a scan of a few hundred kB may be refused too. With 240 such clients on 256 MB, 8 reads were answered and 1,981 refused.

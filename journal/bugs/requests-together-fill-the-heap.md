@@ -10,6 +10,6 @@
 
 **Left.** Caches, recent changes and links are outside it, so all shares together are still over the whole. The watch on the heap answers that.
 
-**Test.** `RequestMemoryTest`, which failed with the joint limit taken out.
+**Test.** `MemoryAccountsTest`, which failed with the joint limit taken out.
 
 **Cost.** A large request gets `53200` sooner beside large ones of other kinds.

@@ -8,7 +8,7 @@
 
 **Fix.** They count against one limit: the heap, less what an idle node holds, less a sixth for one epoch's incoming rows. The uses that cannot be refused count first. Large requests get what those leave, and caches what is left then, down to two fifths of their share. If the first alone pass the limit, writes wait, since recent changes and links come of those.
 
-**Test.** `RequestMemoryTest.requestsAndCachesGetOnlyWhatTheOtherUsesLeave`.
+**Test.** `MemoryAccountsTest.requestsAndCachesGetOnlyWhatTheOtherUsesLeave`.
 
 **Cost.** A large request gets `53200` sooner on a node that is busy or has large definitions. Caches shrink beside large requests, which slows views. Neither is measured.
 
