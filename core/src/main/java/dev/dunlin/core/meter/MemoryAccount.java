@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  * is below it. An account only counts: its user decides what to refuse. Any thread may use it.
  */
 public final class MemoryAccount {
-  /** So that small requests are served while large ones fill the heap. Their own limits bound them. */
+  /**
+   * So that small requests are served while large ones fill the heap. Their own limits bound them.
+   */
   private static final long ALWAYS_BYTES = 1 << 20;
 
   private final @Nullable MemoryAccount parent;

@@ -145,7 +145,6 @@ final class PassMeter extends Meter {
   /** To find that out visits all of a call. */
   private final IdentityHashMap<Object, Boolean> openEnded = new IdentityHashMap<>(0);
 
-
   private long chargedBytes;
   private long passNanos;
   private long inputRows;
@@ -412,7 +411,8 @@ final class PassMeter extends Meter {
     }
     if (callNanos.add(call, nanos - ROW_NANOS * rowCount, CALLS_NANOS_MAX)
         && operator != null
-        && (callNanos.total > PLAIN_CALLS_NANOS_MAX || openEnded.computeIfAbsent(call, _ -> OpenEnded.isIn((Expr) call)))) {
+        && (callNanos.total > PLAIN_CALLS_NANOS_MAX
+            || openEnded.computeIfAbsent(call, _ -> OpenEnded.isIn((Expr) call)))) {
       stopUsersOf(call, Overrun.Kind.SLOW_EXPRESSION);
     }
   }

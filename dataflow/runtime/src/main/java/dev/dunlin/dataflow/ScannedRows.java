@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 
 /**
  * The rows that one step of a build has read of a table. The new readers get them over many turns,
- * so lookups and writes need not wait for the step. Nobody knows yet what those readers' expressions
- * cost, so the pieces start small, and grow while they are quick.
+ * so lookups and writes need not wait for the step. Nobody knows yet what those readers'
+ * expressions cost, so the pieces start small, and grow while they are quick.
  */
 final class ScannedRows {
   private static final int FIRST_PIECE_ROWS = 1_024;

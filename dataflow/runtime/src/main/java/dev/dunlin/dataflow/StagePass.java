@@ -510,9 +510,12 @@ final class StagePass {
   private boolean advance(Running operator) {
     Deque<ScannedRows> scanned = scans.isEmpty() ? null : scans.get(operator.number);
     if (scanned != null) {
+      // Their rows may cost a thousand times more or less than usual, so only time ends the turn.
+      long rowsBefore = workRows;
       if (!own(scanned.getFirst()::advance)) {
         scanned.removeFirst();
       }
+      workRows = rowsBefore;
       if (scanned.isEmpty()) {
         scans.remove(operator.number);
       }

@@ -418,10 +418,7 @@ final class Reads {
       return true;
     }
     List<RelationId> table =
-        cluster.epochCatalog().catalog().tables().stream()
-            .map(Relation::id)
-            .limit(1)
-            .toList();
+        cluster.epochCatalog().catalog().tables().stream().map(Relation::id).limit(1).toList();
     return (cluster.finishedFor(table) >= read.versionWanted
             || isRecovering()
             || ViewStates.isUpgrading(cluster.rulesAfter(cluster.finished() - 1)))

@@ -98,8 +98,7 @@ final class Writes {
     boolean isExcused = cluster == null || stalls.excuse(gatewayContext.nowMillis());
     // Those that fill the queue may be waiting for this very write.
     if (!write.kind.continues()
-        && (held.isOverdrawn()
-            || (cluster != null && cluster.isBehindWithCheckpoints()))) {
+        && (held.isOverdrawn() || (cluster != null && cluster.isBehindWithCheckpoints()))) {
       if (!isExcused) {
         shedding.refusedOne(gatewayContext.nowMillis());
       }

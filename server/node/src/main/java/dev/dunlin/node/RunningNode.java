@@ -337,7 +337,8 @@ public final class RunningNode implements AutoCloseable {
       keep(membershipThread);
     }
     Workers workers =
-        keep(new Workers(options.cores(), options.directory(), memory.of(MemoryUse.QUERIES), guard));
+        keep(
+            new Workers(options.cores(), options.directory(), memory.of(MemoryUse.QUERIES), guard));
     LinkRouter links = connect(origin.address(), cluster, tls, memory, eventLoop, membershipThread);
     Commentary commentary = new Commentary(() -> database().status(), eventLoop);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

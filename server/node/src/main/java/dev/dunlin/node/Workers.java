@@ -25,7 +25,6 @@ import java.util.stream.Stream;
  */
 final class Workers implements AutoCloseable {
 
-
   private static final int VIEW_PART = 32;
 
   /** An operator is a suspect once it has allocated this part of a heap that is this full. */

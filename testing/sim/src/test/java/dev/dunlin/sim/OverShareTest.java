@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class OverShareTest {
   private static final long BATCH_MICROS = 100_000;
   private static final String RULE = "SELECT shop, count(*) FROM pay WHERE shop = 1 GROUP BY 1";
-  private static final String COSTLY = 
+  private static final String COSTLY =
       "SELECT n, count(*) FROM (SELECT id / 2, sum(shop) AS n FROM pay GROUP BY 1) pairs GROUP BY 1";
 
   /** The table's and the rule's come first. */
@@ -110,7 +110,8 @@ class OverShareTest {
   private void cause(Event event) {
     switch (event) {
       case MIGRATION -> define("ALTER TABLE pay ADD note TEXT");
-      case REPLACE -> define("CREATE OR REPLACE MATERIALIZED VIEW rule AS " + RULE + " HAVING true");
+      case REPLACE ->
+          define("CREATE OR REPLACE MATERIALIZED VIEW rule AS " + RULE + " HAVING true");
       case RETENTION -> define("ALTER TABLE pay SET (event_time = 'at', retention = '1 day')");
       case FAILOVER -> {
         Roster roster = console.cluster.rosters().newest();

@@ -47,8 +47,7 @@ public final class ConnectorHost implements AutoCloseable {
   private long placedRoster;
 
   public ConnectorHost(Database database, Scratch scratch, RejectCounter rejects) {
-    memory =
-        new ClientMemory(database.memory(), MemoryUse.CONNECTORS, scratch);
+    memory = new ClientMemory(database.memory(), MemoryUse.CONNECTORS, scratch);
     this.rejects = rejects;
     this.database = database;
     budget = new SourceBudget(database.memory().of(MemoryUse.SOURCES));

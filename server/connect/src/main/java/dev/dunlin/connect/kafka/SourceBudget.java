@@ -182,7 +182,8 @@ final class SourceBudget {
     boolean hasRoom() {
       if (isStretched) {
         return !isTooLarge()
-            && unpacked.heldBytes() < (hasTurn() ? unpacked.bytesMax() * 3 / 2 : unpacked.bytesMax());
+            && unpacked.heldBytes()
+                < (hasTurn() ? unpacked.bytesMax() * 3 / 2 : unpacked.bytesMax());
       }
       return gatheredBytes < shareBytes() && unpacked.heldBytes() < unpacked.bytesMax();
     }

@@ -176,7 +176,8 @@ class DumpTest {
         """);
     String roles = textOf(dumpOfRoles("admin"));
     try (Connection postgres = PostgresServer.shared().connect()) {
-      for (String line : roles.lines().filter(each -> each.matches("[A-Z].*(?i:dumped).*")).toList()) {
+      for (String line :
+          roles.lines().filter(each -> each.matches("[A-Z].*(?i:dumped).*")).toList()) {
         run(postgres, line.replace(" GRANTED BY dunlin", ""));
       }
       loadInto(postgres);
@@ -189,18 +190,25 @@ class DumpTest {
               "dumped_team|f|7|dunlin.cpu_share=20,statement_timeout=5000|t");
       assertThat(rows(postgres, "SELECT pg_has_role('Dumped Ann', 'pg_read_all_data', 'MEMBER')"))
           .containsExactly("t");
-      assertThat(rows(postgres, "SELECT defaclnamespace::regnamespace, defaclacl FROM pg_default_acl"))
+      assertThat(
+              rows(postgres, "SELECT defaclnamespace::regnamespace, defaclacl FROM pg_default_acl"))
           .containsExactly("s|{dumped_bob=r/dumped_team}");
       run(postgres, "DROP OWNED BY dumped_team; DROP ROLE dumped_team, \"Dumped Ann\", dumped_bob");
     }
-    assertThat(textOf(dumpOfRoles("dumped_bob"))).contains("dumped_bob").doesNotContain("Ann", "team");
+    assertThat(textOf(dumpOfRoles("dumped_bob")))
+        .contains("dumped_bob")
+        .doesNotContain("Ann", "team");
     define("DROP USER \"Dumped Ann\", dumped_bob, dumped_team");
   }
 
   private static ProcessBuilder dumpOfRoles(String user) {
     return CLUSTER
         .client(
-            "pg_dumpall", "--username=" + user, "--database=dunlin", "--roles-only", "--no-role-passwords")
+            "pg_dumpall",
+            "--username=" + user,
+            "--database=dunlin",
+            "--roles-only",
+            "--no-role-passwords")
         .redirectErrorStream(false);
   }
 

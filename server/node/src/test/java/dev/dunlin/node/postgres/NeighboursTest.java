@@ -6,7 +6,6 @@ import static dev.dunlin.node.postgres.SqlCluster.run;
 import static dev.dunlin.node.postgres.SqlCluster.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.dunlin.core.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,8 +25,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * All that lets users share a cluster, against all that changes one. Each event comes in a storm,
- * among definitions, and while a rule has a row in error. An overload takes half a minute, so {@code
- * OverShareTest} has it meet the same events in the simulator.
+ * among definitions, and while a rule has a row in error. An overload takes half a minute, so
+ * {@code OverShareTest} has it meet the same events in the simulator.
  */
 @Timeout(180)
 class NeighboursTest {
@@ -163,7 +161,10 @@ class NeighboursTest {
   private static Void defineViews(Connection ann) throws SQLException {
     for (int shift = 0; shift < 2; shift++) {
       for (int view = 0; view < NEW_VIEWS; view++) {
-        run(ann, "CREATE OR REPLACE MATERIALIZED VIEW view%d AS %s".formatted(view, queryOf(view + shift)));
+        run(
+            ann,
+            "CREATE OR REPLACE MATERIALIZED VIEW view%d AS %s"
+                .formatted(view, queryOf(view + shift)));
       }
     }
     return null;
@@ -178,7 +179,9 @@ class NeighboursTest {
     return connections.getLast();
   }
 
-  /** What a user who may read only the view has of its first two columns, of which one is its key. */
+  /**
+   * What a user who may read only the view has of its first two columns, of which one is its key.
+   */
   private final class Copy {
     private final Connection connection = connect(1, "service");
     private final List<String> held = new ArrayList<>();

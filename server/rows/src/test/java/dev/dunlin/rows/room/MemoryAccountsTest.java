@@ -23,7 +23,8 @@ class MemoryAccountsTest {
   private final Memory memory = new Memory(240 * MB, () -> false);
   private final ClientMemory sessions =
       new ClientMemory(memory, MemoryUse.SESSIONS, new MemoryScratch(() -> true));
-  private final MeterHost host = new MeterHost(new StatementMemory(memory.of(MemoryUse.QUERIES))) {};
+  private final MeterHost host =
+      new MeterHost(new StatementMemory(memory.of(MemoryUse.QUERIES))) {};
 
   @Test
   void sessionsAndQueriesThatEachFitTheirShareDoNotFitTogether() {

@@ -67,7 +67,8 @@ public final class Monitor {
 
   private void addGauges(MemoryUse use, MemoryAccount account) {
     String label = use.name().toLowerCase(Locale.ROOT);
-    gauge("dunlin.memory.bytes", "What one use of the heap holds", account::heldBytes, "use", label);
+    gauge(
+        "dunlin.memory.bytes", "What one use of the heap holds", account::heldBytes, "use", label);
     gauge("dunlin.memory.max.bytes", "The limit of that use", account::bytesMax, "use", label);
   }
 

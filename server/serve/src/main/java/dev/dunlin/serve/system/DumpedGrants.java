@@ -50,7 +50,9 @@ record DumpedGrants(PostgresCatalog of) {
           .filter(user -> user.powers().contains(Power.CREATE_VIEWS) && !user.has(Power.SUPERUSER))
           .forEach(user -> letters.put(user.id(), "C"));
       // pg_dump would revoke these if they were missing.
-      return items(letters, List.of(item(Describing.OWNER, "UC", Describing.OWNER), item("", "U", Describing.OWNER)));
+      return items(
+          letters,
+          List.of(item(Describing.OWNER, "UC", Describing.OWNER), item("", "U", Describing.OWNER)));
     }
     Schema schema = access().schemas().byName().get(name);
     if (schema != null) {

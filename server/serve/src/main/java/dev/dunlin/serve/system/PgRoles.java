@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The users and roles as PostgreSQL's catalog lists them, for {@code pg_dumpall} and {@code \du}. As
- * in {@link AccessTables}, all but administrators see only themselves and their roles.
+ * The users and roles as PostgreSQL's catalog lists them, for {@code pg_dumpall} and {@code \du}.
+ * As in {@link AccessTables}, all but administrators see only themselves and their roles.
  */
 record PgRoles(PostgresCatalog of) {
   private static final long FIRST_OID = 16_384;
@@ -91,7 +91,11 @@ record PgRoles(PostgresCatalog of) {
   }
 
   private static CatalogRows role(CatalogRows rows, long oid, String name) {
-    return rows.add().set("oid", oid).set("rolname", name).set("rolconnlimit", -1).flag("rolinherit");
+    return rows.add()
+        .set("oid", oid)
+        .set("rolname", name)
+        .set("rolconnlimit", -1)
+        .flag("rolinherit");
   }
 
   /** PostgreSQL keeps a setting that it does not know if its name has a dot. */

@@ -2,7 +2,6 @@ package dev.dunlin.sim.world;
 
 import static dev.dunlin.core.Invariants.check;
 
-import java.util.function.IntToLongFunction;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.MalformedException;
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -434,7 +434,7 @@ public final class NodeProcess {
             operator = next;
           }
 
-          /** An operator's slice is timed between two calls, and the first makes it pay. */
+          // An operator's slice is timed between two calls, and the first makes it pay.
           @Override
           public long cpuNanos() {
             long before = cpu.totalNanos();
