@@ -17,4 +17,7 @@ The test that required a `72000` with no part of the difference was dropped with
 **Cost.** A replace whose view shares its last operator waits a few epochs for an order, which is new in format 6. With subscribers it also waits for the copy, which takes disk for as long as the changes are kept.
 After a replace, the changes of a small subscribed view are now kept with their old rows too. None of that was measured.
 
-**Left.** A replace goes on without a copy that is halted, and makes none for a first subscriber that comes between the order and the switch. `halted_copy_ends_subscription` shows the first, and is expected to fail.
+**A copy that halts.** A replace went on without it, and its subscribers got `72000`. From level 9 on the replace fails with `54000`, and they go on. To start the copy over was the other choice, but one that floods each time would hold the replace for ever.
+`aReplaceWhoseCopyHaltsGivesWayToTheSubscribersAndCanBeMadeLater` tests that. The test of the `72000` now fills the disks after the switch.
+
+**Left.** No copy is made for a first subscriber that comes between the order and the switch.

@@ -110,7 +110,7 @@ class LargeReplaceTest {
 
   /** The new query takes over the aggregate, and the disks have no room for a copy of its rows. */
   @Test
-  void aDifferenceThatCannotBeWorkedOutEndsTheSubscriptionWithNoPartOfIt() {
+  void aReplaceWhoseCopyHaltsGivesWayToTheSubscribersAndCanBeMadeLater() {
     fillUnder("SELECT a, sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
     Relation view = database.catalog().find("v").orElseThrow();
     Subscription subscription = database.subscribe(view, OptionalLong.empty(), false, 0);
@@ -127,7 +127,27 @@ class LargeReplaceTest {
     console.cluster.stop(author, Cluster.Ending.KILL);
     console.cluster.start(author);
     machines.forEach(machine -> machine.setDiskBytes(machine.usedBytes() + (16 << 20), 64 << 20));
-    console.awaitUntil(() -> database.catalog().find("v").orElseThrow().queryVersion() == 2);
+    console.awaitUntil(() -> database.viewStates().isEmpty());
+    assertThat(database.catalog().find("v").orElseThrow().queryVersion()).isOne();
+    machines.forEach(machine -> machine.setDiskBytes(1L << 40, 64 << 20));
+    console.scheduler.runFor(10_000_000);
+
+    console.define(database, REPLACE + "SELECT a, -sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    assertThat(nextChanges(subscription)).containsOnlyKeys(ChangeOp.REPLACE);
+  }
+
+  /** The disks fill just after the switch, and take back the room of the old rows. */
+  @Test
+  void aDifferenceThatCannotBeWorkedOutEndsTheSubscriptionWithNoPartOfIt() {
+    fillUnder("SELECT a, sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    Relation view = database.catalog().find("v").orElseThrow();
+    Subscription subscription = database.subscribe(view, OptionalLong.empty(), false, 0);
+    console.await(subscription.next());
+
+    console.define(database, REPLACE + "SELECT a, -sum(b) AS b, sum(k) AS k FROM t GROUP BY a");
+    List<Machine> machines = console.cluster.machines();
+    machines.forEach(machine -> machine.setDiskBytes(machine.usedBytes() + (16 << 20), 64 << 20));
+    console.scheduler.runFor(5_000_000);
     machines.forEach(machine -> machine.setDiskBytes(1L << 40, 64 << 20));
     assertThatThrownBy(
             () -> {

@@ -3,10 +3,12 @@ package dev.dunlin.engine.machine.catalog;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
+import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.plan.Relation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Holds a replace back until the {@link LastRows} of the views that it replaces can be kept. An
@@ -37,7 +39,14 @@ final class RowCopies {
     }
   }
 
-  /** Whether a change may take over. A copy that has been suspended is done without. */
+  /** Why the copy of some replaced view has halted, if one has. */
+  Optional<Suspension> halt(ViewChange change) {
+    return replaced(change).stream()
+        .flatMap(view -> planner.suspension(Plan.copyOf(view)).stream())
+        .findFirst();
+  }
+
+  /** Whether a change may take over. Before level 9, it did without a copy that had halted. */
   boolean areReady(ViewChange change, Plan plan, CatalogVersion catalog) {
     List<RelationId> copies =
         replaced(change).stream().map(Plan::copyOf).filter(planner::has).toList();

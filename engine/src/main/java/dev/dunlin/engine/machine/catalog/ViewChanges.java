@@ -624,6 +624,8 @@ final class ViewChanges implements CatalogEdit.Builds {
         listener.rejected(
             ticket,
             ranAway(change.name(), ranAway.get(), "The view is suspended. Replace it or drop it."));
+      } else if (catalog.level().isAtLeast(Level.V9) && copies.halt(change).isPresent()) {
+        abandon(ticket, lacksCopy(change.name(), copies.halt(change).orElseThrow()));
       } else if (change.isBuilt(plan)
           && (!catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan, catalog))) {
         next = prepared.has(ticket) ? next : switchOn(ticket, next, version);
@@ -672,6 +674,15 @@ final class ViewChanges implements CatalogEdit.Builds {
   private static SqlException ranAway(String name, Suspension suspension, String outcome) {
     return new SqlException(SqlState.LIMIT_EXCEEDED, cannotBeBuilt(name, suspension.reason()))
         .withDetail(outcome);
+  }
+
+  private static SqlException lacksCopy(String name, Suspension why) {
+    return new SqlException(
+            SqlState.LIMIT_EXCEEDED,
+            cannotBeBuilt(name, "the copy of its rows that its subscribers need has stopped"))
+        .withDetail(
+            "The cause is that %s. The last query version goes on. Make room, and replace it again."
+                .formatted(why.reason()));
   }
 
   static String cannotBeBuilt(String name, String reason) {
