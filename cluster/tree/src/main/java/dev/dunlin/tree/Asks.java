@@ -35,6 +35,9 @@ final class Asks {
     /** Whether another runner has asked for something that this one has yet to gather. */
     boolean isAwaited;
 
+    /** Whether it had by then heard that a mate has sent that. Earlier asks only show a slow round. */
+    boolean isMateInDoubt;
+
     /** When it first heard that a part is gone. */
     OptionalLong goneSinceMillis = OptionalLong.empty();
 
@@ -173,6 +176,7 @@ final class Asks {
         return true;
       }
       round.asks.isAwaited = true;
+      round.asks.isMateInDoubt |= round.isSentByMate(stop);
       if (pending.add(round)) {
         round.asks.dueAtMillis = Long.MIN_VALUE;
         setTimer();

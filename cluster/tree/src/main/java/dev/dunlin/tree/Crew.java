@@ -16,6 +16,7 @@ final class Crew {
   final Racing racing;
   private Grid grid;
   private Runners runners;
+  private int rank;
 
   /** The packers' threads read it. */
   private volatile boolean isSpare;
@@ -27,6 +28,7 @@ final class Crew {
     routing = roster.routing();
     runners = Runners.of(roster);
     isSpare = !grid.contains(self);
+    rank = findRank();
   }
 
   void adopt(Roster roster, Grid next) {
@@ -34,10 +36,20 @@ final class Crew {
     grid = next;
     runners = Runners.of(roster);
     isSpare = !grid.contains(self);
+    rank = findRank();
   }
 
   boolean isSpare() {
     return isSpare;
+  }
+
+  /** A shard's second spare waits twice as long as the first, so that they seldom both send. */
+  long hedgeMillis() {
+    return racing.hedgeMillis() * (1 + rank);
+  }
+
+  private int findRank() {
+    return runners.shardOf(self).map(shard -> runners.sparesOf(shard).indexOf(self)).orElse(0);
   }
 
   boolean isOwner(NodeId node) {

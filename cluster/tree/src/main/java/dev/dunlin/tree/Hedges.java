@@ -5,11 +5,11 @@ import java.util.Deque;
 import java.util.function.Consumer;
 
 /**
- * Says when a spare sends a hop that it has ready: only if the owner's own part of that hop is
- * late. While the owner stays late, it does not wait. See journal/terms-that-outlive-owners.md.
+ * Says when a spare sends a hop that it has ready: only if no other runner's own part of that hop
+ * comes in time. While they stay late, it does not wait. See journal/terms-that-outlive-owners.md.
  */
 final class Hedges {
-  private final long waitMillis;
+  private final Crew crew;
   private final Trees.Outbox out;
   private final Consumer<Outgoing> release;
 
@@ -19,8 +19,8 @@ final class Hedges {
   private boolean isOwnerLate;
   private boolean isTimerSet;
 
-  Hedges(long waitMillis, Trees.Outbox out, Consumer<Outgoing> release) {
-    this.waitMillis = waitMillis;
+  Hedges(Crew crew, Trees.Outbox out, Consumer<Outgoing> release) {
+    this.crew = crew;
     this.out = out;
     this.release = release;
   }
@@ -40,7 +40,7 @@ final class Hedges {
   void noteSentByMate(Round round, Stop stop) {
     round.noteSentByMate(stop);
     Outgoing own = round.outgoing(stop);
-    isOwnerLate &= own != null && out.nowMillis() - own.readyAtMillis >= waitMillis;
+    isOwnerLate &= own != null && out.nowMillis() - own.readyAtMillis >= crew.hedgeMillis();
   }
 
   void releaseAll() {
@@ -67,10 +67,10 @@ final class Hedges {
     if (!isTimerSet && !waiting.isEmpty()) {
       isTimerSet = true;
       out.schedule(
-          Math.max(1, waiting.getFirst().readyAtMillis + waitMillis - out.nowMillis()),
+          Math.max(1, waiting.getFirst().readyAtMillis + crew.hedgeMillis() - out.nowMillis()),
           () -> {
             isTimerSet = false;
-            releaseReadyBy(out.nowMillis() - waitMillis);
+            releaseReadyBy(out.nowMillis() - crew.hedgeMillis());
             setTimer();
           });
     }

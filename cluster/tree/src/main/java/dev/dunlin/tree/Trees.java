@@ -46,8 +46,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An owner's {@linkplain Runners spares} each have trees of their own, at the owner's places. A
  * message goes to all runners of the next place, and the first copy counts. The copies may differ
- * in their bytes, but each is all that its sources sent for its targets. An owner sends every
- * message at once, and its own part to its spares last. A spare sends a hop if that part is late,
+ * in their bytes, but each is all that its sources sent for its targets. An owner sends each
+ * hop at once, unless a spare already has, and its own part to its spares last. A spare sends a hop if that part is late,
  * and then its own part to the other two, so a round ends even at a runner that lags. So any one
  * live runner of each place is enough, and {@link Asks} mends what is lost.
  */
@@ -163,7 +163,7 @@ public final class Trees {
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
     station = new Station(owner, ring, grid);
     rounds = new Rounds(station, this::opened);
-    hedges = new Hedges(racing.hedgeMillis(), out, this::release);
+    hedges = new Hedges(crew, out, this::release);
     packer =
         new Packer(station, crew, owned.size(), ring.roster().hasGuests(), out, new FromPacker());
     calls = new Calls(station, crew, out);
@@ -437,7 +437,12 @@ public final class Trees {
     Outgoing outgoing = new Outgoing(round, stop, parts, out.nowMillis());
     round.put(outgoing);
     recount(round);
-    if (crew.isSpare() && !(round.asks.isAwaited && round.isSentByMate(stop))) {
+    if (round.isSentByMate(stop)) {
+      // The hop is held until somebody asks for it.
+      if (round.asks.isMateInDoubt) {
+        release(outgoing);
+      }
+    } else if (crew.isSpare()) {
       hedges.hold(outgoing);
     } else {
       release(outgoing);

@@ -176,6 +176,25 @@ class RacingTest {
     assertThat(forest.stranded).containsExactly(shard.owner());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 32})
+  void onlyOneSpareSendsForALateOwnerAndTheOwnerDoesNotRepeatThat(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    Shard late = forest.roster.shards().getLast();
+    forest.trees.forEach((runner, trees) ->
+        forest.roster.shards().stream()
+            .filter(shard -> shard.group().contains(runner) && !runner.equals(late.owner()))
+            .forEach(shard -> trees.send(shard.id(), 0, 1, List.of())));
+    forest.runFor(Forest.RACING.askMillis() / 2, random);
+    forest.send(late, 0, 1, List.of());
+    forest.runFor(200, random);
+
+    assertThat(forest.delivered).hasSameSizeAs(forest.trees);
+    assertThat(forest.sent.stream().map(Forest.Message::from).distinct())
+        .filteredOn(late.group()::contains)
+        .hasSize(1);
+  }
+
   @Test
   void relaysCarryASmallRoundInAFewMessagesForEachShard() {
     Forest forest = new Forest(rosterOf(798, 32));
@@ -193,7 +212,7 @@ class RacingTest {
     Shard first = forest.roster.shards().get(5);
     Shard stalled = forest.roster.shards().getFirst();
     forest.isLost = message -> message.to().equals(stalled.owner());
-    forest.send(first, Forest.CALLED_ROUTE, 0, List.of());
+    forest.send(first, Forest.CALLED_ROUTE, 1, List.of());
     forest.runFor(Forest.RACING.askMillis() - 1, random);
 
     assertThat(forest.heard.stream().map(Forest.Key::node))
