@@ -107,7 +107,7 @@ final class TermRuntime implements LocalShards.Listener {
    */
   private final Map<ShardId, Deliveries> deliveries = new HashMap<>();
 
-  /** The feeds' rounds that have ended before this owner had the catalog of their epoch. */
+  /** The feeds' rounds that have ended before this runner had the catalog of their epoch. */
   private final List<Step.Delivery> earlyFeeds = new ArrayList<>();
 
   private long lastSafeCut;
@@ -423,14 +423,21 @@ final class TermRuntime implements LocalShards.Listener {
     if (Renumbering.isDue(seat.roster, numbering())) {
       return;
     }
+    long current = localShards.catalogHistory().current();
     // A promotion ends the rounds that the spare had held back, before it has an owner's parts.
-    if (owner == null ? standIn == null : epoch > localShards.catalogHistory().current()) {
+    if (owner == null ? standIn == null || epoch >= current : epoch > current) {
       earlyFeeds.add(new Step.Delivery(epoch, route, sections));
     } else if (owner != null) {
       owner.fed(route, epoch, sections);
-    } else if (requireNonNull(standIn).isHome() && localShards.catalogHistory().current() > epoch) {
+    } else if (requireNonNull(standIn).isHome()) {
       parts.gateway().fed(route, epoch, Host.partOf(seat.self, sections));
     }
+  }
+
+  private void takeEarlyFeeds() {
+    List<Step.Delivery> feeds = List.copyOf(earlyFeeds);
+    earlyFeeds.clear();
+    feeds.forEach(feed -> fed(feed.route(), feed.epoch(), feed.sections()));
   }
 
   private void turn() {
@@ -447,15 +454,14 @@ final class TermRuntime implements LocalShards.Listener {
     parts.majority().tookBarrier(epochs.lastBarrier(), epochs.standInCount());
     if (owner == null) {
       out.turnedAsSpare();
+      takeEarlyFeeds();
       forgetBehind(localShards.catalogHistory().safeCut());
     } else {
       if (epochs.hasCaughtUp()) {
         long finishedHere = Math.min(epochs.finishedHere(), owner.finished());
         steps.advance(finishedHere, owner.openEpoch());
       }
-      List<Step.Delivery> feeds = List.copyOf(earlyFeeds);
-      earlyFeeds.clear();
-      feeds.forEach(feed -> fed(feed.route(), feed.epoch(), feed.sections()));
+      takeEarlyFeeds();
       owner.advance();
     }
     deliveries.forEach((shard, held) -> held.dropThrough(localShards.localShard(shard).finished()));

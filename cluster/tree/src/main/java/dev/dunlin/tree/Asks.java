@@ -35,7 +35,9 @@ final class Asks {
     /** Whether another runner has asked for something that this one has yet to gather. */
     boolean isAwaited;
 
-    /** Whether it had by then heard that a mate has sent that. Earlier asks only show a slow round. */
+    /**
+     * Whether it had by then heard that a mate has sent that. Earlier asks only show a slow round.
+     */
     boolean isMateInDoubt;
 
     /** When it first heard that a part is gone. */

@@ -46,10 +46,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An owner's {@linkplain Runners spares} each have trees of their own, at the owner's places. A
  * message goes to all runners of the next place, and the first copy counts. The copies may differ
- * in their bytes, but each is all that its sources sent for its targets. An owner sends each
- * hop at once, unless a spare already has, and its own part to its spares last. A spare sends a hop if that part is late,
- * and then its own part to the other two, so a round ends even at a runner that lags. So any one
- * live runner of each place is enough, and {@link Asks} mends what is lost.
+ * in their bytes, but each is all that its sources sent for its targets. An owner sends each hop at
+ * once, unless a spare already has, and its own part to its spares last. A spare sends a hop if
+ * that part is late, and then its own part to the other two, so a round ends even at a runner that
+ * lags. So any one live runner of each place is enough, and {@link Asks} mends what is lost.
  */
 public final class Trees {
   /** What the trees ask of their node. */
