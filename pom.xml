@@ -340,7 +340,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED -Duser.timezone=UTC</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --add-opens=java.base/java.io=ALL-UNNAMED -Duser.timezone=UTC</argLine>
             <forkCount>${test.forks}</forkCount>
             <!-- A failed test keeps its nodes' folders and logs, and JUnit prints where. -->
             <properties>

@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * the dirty pages, and would then report success.
  */
 final class FileDisk implements Disk, AutoCloseable {
-  /** The JDK copies each call through a native buffer of its size, which it then keeps. */
-  private static final int CALL_BYTES_MAX = 1 << 20;
-
   /** Writes pass through a buffer that stays in the processor's cache. */
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
@@ -71,7 +68,7 @@ final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService closer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("disk-closer").factory());
 
-  private final Prefetcher prefetcher = new Prefetcher();
+  private final OpenFile.Coldness coldness = new OpenFile.Coldness();
 
   // The caller's. Sizes count the changes that are still queued.
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
@@ -129,7 +126,7 @@ final class FileDisk implements Disk, AutoCloseable {
         readChannel = channel;
         readFile = file;
       }
-      return read(channel, file, offset, length);
+      return OpenFile.read(channel, file, offset, length);
     } catch (IOException e) {
       throw failure("read", e);
     }
@@ -137,57 +134,20 @@ final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public Reader open(String file) {
-    FileChannel channel;
     try {
-      channel = FileChannel.open(folder.resolve(file), StandardOpenOption.READ);
+      OpenFile reader =
+          new OpenFile(
+              folder.resolve(file),
+              coldness,
+              channel -> {
+                readers.remove(channel);
+                closer.execute(() -> guard.run(() -> closeDeleted(channel)));
+              });
+      readers.add(reader.channel());
+      return reader;
     } catch (IOException e) {
       throw failure("read", e);
     }
-    readers.add(channel);
-    return new Reader() {
-      @Override
-      public byte[] read(long offset, int length) {
-        try {
-          long startNanos = System.nanoTime();
-          byte[] bytes = FileDisk.read(channel, file, offset, length);
-          prefetcher.noteRead(System.nanoTime() - startNanos, length);
-          return bytes;
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
-
-      @Override
-      public boolean isCold() {
-        return prefetcher.isCold();
-      }
-
-      @Override
-      public void prefetch(long offset, int length) {
-        prefetcher.start(() -> read(offset, length));
-      }
-
-      @Override
-      public void close() {
-        readers.remove(channel);
-        closer.execute(() -> guard.run(() -> closeDeleted(channel)));
-      }
-    };
-  }
-
-  private static byte[] read(FileChannel channel, String file, long offset, int length)
-      throws IOException {
-    byte[] bytes = new byte[length];
-    int at = 0;
-    while (at < length) {
-      ByteBuffer part = ByteBuffer.wrap(bytes, at, Math.min(CALL_BYTES_MAX, length - at));
-      int count = channel.read(part, offset + at);
-      if (count < 0) {
-        throw new IOException(file + " ends at " + (offset + at) + ", before its known size");
-      }
-      at += count;
-    }
-    return bytes;
   }
 
   @Override
@@ -248,7 +208,6 @@ final class FileDisk implements Disk, AutoCloseable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while closing " + folder);
     }
-    prefetcher.close();
     closer.close();
     closeReader();
     readers.addAll(open.values());

@@ -1,5 +1,10 @@
 package dev.dunlin.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.lang.reflect.Field;
+import java.io.FileDescriptor;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -33,6 +38,8 @@ final class Linux {
 
   private static final long AT_FDCWD = -100;
   private static final long O_RDONLY_CLOEXEC = 0x80000;
+  private static final long FADV_RANDOM = 1;
+  private static final long FADV_WILLNEED = 3;
   private static final long FADV_DONTNEED = 4;
   private static final long TO_THE_END = 0;
   private static final long MADV_POPULATE_WRITE = 23;
@@ -40,6 +47,37 @@ final class Linux {
   private static final long SCHED_NICE_OFFSET = 16;
   private static final long SCHED_RUNTIME_OFFSET = 24;
   private static final long THIS_THREAD = 0;
+
+  /** Tells the page cache how an open file will be read. No hint waits for the device. */
+  record Hints(int descriptor) {
+    private static final int UNKNOWN = -1;
+
+    /** The JDK shows the number only if it is told to, as in node-jvm.options. */
+    static Hints of(FileDescriptor file) {
+      try {
+        Field number = FileDescriptor.class.getDeclaredField("fd");
+        return new Hints(IS_KNOWN && number.trySetAccessible() ? number.getInt(file) : UNKNOWN);
+      } catch (ReflectiveOperationException _) {
+        return new Hints(UNKNOWN);
+      }
+    }
+
+    void readNothingAhead() {
+      give(0, TO_THE_END, FADV_RANDOM);
+    }
+
+    void willRead(long offset, int length) {
+      if (length > 0) {
+        give(offset, length, FADV_WILLNEED);
+      }
+    }
+
+    private void give(long offset, long length, long advice) {
+      if (descriptor != UNKNOWN) {
+        var _ = call(FADVISE, descriptor, offset, length, advice);
+      }
+    }
+  }
 
   private Linux() {}
 
@@ -53,6 +91,32 @@ final class Linux {
    * From Linux 6.12 on, a thread that wakes need not wait for one with a longer slice than its own.
    */
   static void giveWay(int niceness, Duration slice) {
+    giveWay(THIS_THREAD, niceness, slice);
+  }
+
+  /** The same for this process's threads whose names start so. Those that they start follow. */
+  static void giveWay(String name, int niceness, Duration slice) {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (isNamed(thread, name)) {
+          giveWay(Long.parseLong(thread.getFileName().toString()), niceness, slice);
+        }
+      }
+    } catch (IOException _) {
+      // Only Linux has the folder.
+    }
+  }
+
+  private static boolean isNamed(Path thread, String name) {
+    try {
+      return Files.readString(thread.resolve("comm"), ISO_8859_1).startsWith(name);
+    } catch (IOException _) {
+      // It has just ended.
+      return false;
+    }
+  }
+
+  private static void giveWay(long thread, int niceness, Duration slice) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
       long process = ProcessHandle.current().pid();
@@ -60,7 +124,7 @@ final class Linux {
         attributes.set(
             JAVA_INT, SCHED_NICE_OFFSET, attributes.get(JAVA_INT, SCHED_NICE_OFFSET) + niceness);
         attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, slice.toNanos());
-        var _ = call(SCHED_SETATTR, THIS_THREAD, attributes.address(), 0);
+        var _ = call(SCHED_SETATTR, thread, attributes.address(), 0);
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.dunlin.node;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.io.FileInputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -42,6 +45,17 @@ class FileDiskTest {
       callbacks.take().run();
     }
     assertThat(failure).isNotDone();
+  }
+
+  /** Without the number, lookups on a cold disk would wait for one block after another. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void hintsReachTheFileThatIsOpen() throws Exception {
+    Path path = Files.write(folder.resolve("segment"), new byte[1]);
+    try (FileInputStream file = new FileInputStream(path.toFile())) {
+      int number = Linux.Hints.of(file.getFD()).descriptor();
+      assertThat(Path.of("/proc/self/fd/" + number).toRealPath()).isEqualTo(path.toRealPath());
+    }
   }
 
   @Test

@@ -3,12 +3,12 @@ package dev.dunlin.segment;
 import dev.dunlin.core.Hashing;
 
 /**
- * A blocked Bloom filter at 12 bits an entry, which is wrong about once in 180. An entry, or
+ * A blocked Bloom filter at 16 bits an entry, which is wrong about once in 700. An entry, or
  * <em>probe</em>, is a well-mixed hash, and has two bits in each of four neighbouring words.
  */
 final class BloomFilter {
   private static final int LINE_WORDS = 4;
-  private static final int LINE_ENTRIES = 21;
+  private static final int LINE_ENTRIES = 16;
   private static final int BIT_CHOICE_BITS = 6;
   private static final int LINE_CHOICE_BITS = Long.SIZE - 2 * LINE_WORDS * BIT_CHOICE_BITS;
 

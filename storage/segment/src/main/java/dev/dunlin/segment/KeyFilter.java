@@ -131,12 +131,17 @@ final class KeyFilter {
       return false;
     }
 
+    boolean startsPass = isPassOver || !isInUse();
+    if (startsPass && !fitsBesidePages()) {
+      clear();
+      return false;
+    }
     if (!cache.hasRoomForFilters(BloomFilter.bytesFor(2 * Math.min(rowCount, partRows)))) {
       return false;
     }
     Sources sources = latest.get();
     rowCount = sources.rowCount();
-    if (isPassOver || !isInUse()) {
+    if (startsPass) {
       startPass();
     }
     build(sources);
@@ -151,6 +156,15 @@ final class KeyFilter {
     builtCount = 0;
     room = 0;
     credit = 0;
+  }
+
+  /**
+   * The runs' own filters must stay in memory too, since each key that exists asks them all. Where
+   * only one of the two fits, those are the better choice: they are stored, and need no building.
+   */
+  private boolean fitsBesidePages() {
+    return cache.hasRoomForFilters(
+        BloomFilter.bytesFor(2 * rowCount + rowCount / TIGHT_ROOM_PART) - heapBytes);
   }
 
   /** The other parts go on serving, and a later pass may find room for this one again. */

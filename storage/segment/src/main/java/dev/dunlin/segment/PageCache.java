@@ -7,9 +7,10 @@ import java.util.Deque;
 /**
  * Bounds the index pages and {@link KeyFilter key filters} that some runs keep in memory.
  *
- * <p>Keys are random, so no page of a long run is used more than another, and the oldest goes
- * first. The only page of a short run is used far more for its size. Those have a queue of their
- * own, which gives way only while it is the larger.
+ * <p>Every write asks a table's pages, while most others were loaded for one correction. So the
+ * oldest page goes first, unless it has been asked since its last turn. The only page of a short
+ * run is used far more for its size. Those have a queue of their own, which gives way only while it
+ * is the larger.
  */
 final class PageCache {
   /** Key filters leave this part to pages. */
@@ -128,7 +129,14 @@ final class PageCache {
   void trim() {
     while (bytes() > bytesMax && ofShortRuns.bytes + ofLongRuns.bytes > 0) {
       Queue larger = ofShortRuns.bytes > ofLongRuns.bytes ? ofShortRuns : ofLongRuns;
-      larger.runs.removeFirst().evict(larger.pages.removeFirst());
+      Run run = larger.runs.removeFirst();
+      int page = larger.pages.removeFirst();
+      if (run.takeWasAsked(page)) {
+        larger.runs.add(run);
+        larger.pages.addLast(page);
+      } else {
+        run.evict(page);
+      }
     }
   }
 

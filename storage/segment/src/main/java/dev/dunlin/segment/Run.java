@@ -22,6 +22,10 @@ final class Run {
   /** With the run itself and its entry in the cache. */
   private static final int ONLY_BLOCK_OVERHEAD_BYTES = 200;
 
+  /** A stream has this much fetched ahead at most, and no more than it has read. */
+  private static final int AHEAD_BYTES_MAX = 1 << 20;
+
+  private static final boolean[] NO_MARKS = {};
   private static final @Nullable Page[] NO_PAGES = {};
   private static final long[] @Nullable [] NO_FILTERS = {};
 
@@ -44,6 +48,9 @@ final class Run {
   /** Those of the pages, where they are quickest to reach, and last one that rules nothing out. */
   private long[] @Nullable [] filters = NO_FILTERS;
 
+  /** Which of them have been asked since the cache last wanted their room. */
+  private boolean[] wereAsked = NO_MARKS;
+
   /** In place of all those, if it is one block. */
   private long @Nullable [] filterOfOnlyBlock;
 
@@ -63,6 +70,11 @@ final class Run {
 
   private long gapTo;
   private int blockAfterGap;
+
+  // The latest reads of blocks that each began where the last had ended.
+  private long streamStart;
+  private int streamEndBlock;
+  private long fetchedTo;
 
   /** A run in memory. */
   Run(EncodedRun run, PageCache cache) {
@@ -173,6 +185,7 @@ final class Run {
     for (int rank = 0; rank < starts.length; rank++) {
       int number = passed[rank];
       long[] words = filters[number];
+      wereAsked[number] = words != null;
       if (words == null) {
         if (number != lastRead) {
           lastRead = number;
@@ -302,6 +315,7 @@ final class Run {
       long[] offsets = page(block / Page.BLOCKS).offsets();
       int from = block % Page.BLOCKS;
       int to = Math.min(Page.BLOCKS, from + toBlock - block);
+      fetchAhead(block, offsets[from], block + to - from, offsets[to]);
       byte[] bytes =
           Checksummed.fetch(
               source, offset + offsets[from], Math.toIntExact(offsets[to] - offsets[from]));
@@ -336,6 +350,7 @@ final class Run {
       bounds.add(info.length());
     }
     long start = bounds.get(0);
+    fetchAhead(number * Page.BLOCKS, start, (number + 1) * Page.BLOCKS, endOfPage(number));
     byte[] bytes =
         Checksummed.fetch(
             source, offset + start, Math.toIntExact(bounds.get(bounds.size() - 1) - start));
@@ -362,6 +377,15 @@ final class Run {
     return blockCount() == 1 ? filterOfOnlyBlock != null : pages[number] != null;
   }
 
+  /** Whether a cached page of a long run has been asked since the last call. */
+  boolean takeWasAsked(int number) {
+    boolean wasAsked = number < pages.length && pages[number] != null && wereAsked[number];
+    if (wasAsked) {
+      wereAsked[number] = false;
+    }
+    return wasAsked;
+  }
+
   /** Lets go of a page, if it still has it. */
   void evict(int number) {
     onlyFilter = null;
@@ -386,6 +410,25 @@ final class Run {
     }
     if (directory == null) {
       cache.closedInMemory(info.length());
+    }
+  }
+
+  /**
+   * Lets the disk run ahead of a scan or a merge. A step of those may read its first block again.
+   * A lookup starts a new stream, so it fetches nothing more.
+   */
+  private void fetchAhead(int fromBlock, long from, int toBlock, long to) {
+    if (fromBlock > streamEndBlock || fromBlock < streamEndBlock - 1) {
+      streamStart = from;
+      fetchedTo = to;
+    }
+    streamEndBlock = toBlock;
+    long aheadBytes = Math.min(AHEAD_BYTES_MAX, from - streamStart);
+    long start = Math.max(fetchedTo, to);
+    long end = Math.min(info.length(), to + aheadBytes);
+    if (start < end && start - to <= aheadBytes / 2) {
+      source.prefetch(offset + start, (int) (end - start));
+      fetchedTo = end;
     }
   }
 
@@ -425,6 +468,7 @@ final class Run {
     footer = read;
     pages = new Page[read.firsts().length];
     filters = new long[pages.length + 1][];
+    wereAsked = new boolean[filters.length];
     filters[pages.length] = BloomFilter.FULL;
     return read;
   }
