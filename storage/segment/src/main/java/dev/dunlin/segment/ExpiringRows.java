@@ -42,6 +42,9 @@ final class ExpiringRows {
     boolean isHeld = true;
     boolean isPlanned;
 
+    /** Whether a step waits for it, and so reads it on the tree's own thread. */
+    boolean isAwaited;
+
     /** Both are present while it is being read. */
     @Nullable ExpiryPass pass;
 
@@ -63,6 +66,9 @@ final class ExpiringRows {
   /** The answer to the last question, which each step of a scan asks again. */
   private @Nullable Sources answer;
 
+  /** The version before the last step that has asked for its rows. */
+  long askedVersion = -1;
+
   /** The layout has the column by which the rows expire. */
   ExpiringRows(LsmTree tree, PageCache cache, Layout layout) {
     this.tree = tree;
@@ -77,15 +83,15 @@ final class ExpiringRows {
   /** The store has been given some rows. */
   void add(long epoch, Batch rows) {
     answer = answer != null && answer.version() < epoch ? answer : null;
-    for (Stretch stretch : stretches) {
-      if (stretch.isHeld) {
-        Batch own = layout.select(rows, stretch.times);
-        if (!own.isEmpty()) {
-          stretch.added.add(new Added(epoch, own));
-          // Until it is planned, the memtables hold nearly all of these too.
-          count(stretch, stretch.isPlanned ? RowBytes.onHeap(own) : 0);
-        }
-      }
+    stretches.forEach(stretch -> add(stretch, epoch, rows));
+  }
+
+  private void add(Stretch stretch, long epoch, Batch rows) {
+    Batch own = stretch.isHeld ? layout.select(rows, stretch.times) : null;
+    if (own != null && !own.isEmpty()) {
+      stretch.added.add(new Added(epoch, own));
+      // Until it is planned, the memtables hold nearly all of these too.
+      count(stretch, stretch.isPlanned ? RowBytes.onHeap(own) : 0);
     }
   }
 
@@ -100,9 +106,9 @@ final class ExpiringRows {
     return Optional.ofNullable(answer);
   }
 
-  /** Whether there is work to do before these times can be asked for. */
+  /** Whether there is work to do before a step can go up to the end of these times. */
   boolean lacks(TimeRange times) {
-    return !covers(times);
+    return !covers(new TimeRange(times.latest(), times.latest()));
   }
 
   /** Whether these times may be longer than the second half of a stretch. */
@@ -111,18 +117,9 @@ final class ExpiringRows {
     return last == null || times.length() > (double) last.times.latest() - (double) last.halfway;
   }
 
-  /**
-   * The next step will ask for these times.
-   *
-   * @param passed no stage will ask for a time before it. One may still be at an earlier step
-   */
-  void expect(TimeRange times, long passed) {
-    if (!stretches.isEmpty()
-        && (times.earliest() < stretches.getFirst().times.earliest()
-            || times.earliest() - 1 > stretches.getLast().times.latest())) {
-      clear();
-    }
-    while (stretches.size() > 1 && stretches.getFirst().times.latest() < passed) {
+  /** No stage will ask for an earlier time than this. */
+  void forgetBefore(long time) {
+    while (!stretches.isEmpty() && stretches.getFirst().times.latest() < time) {
       letGo(stretches.removeFirst());
     }
   }
@@ -131,32 +128,79 @@ final class ExpiringRows {
    * The next work for the expected times, or else for those that follow. It may run on any thread,
    * and its result must then be run on this one, before any more is asked for.
    *
+   * @param version no step of this epoch or an earlier one will ask for its rows
    * @param bytes the size of a new stretch
    */
-  Optional<Supplier<Runnable>> nextJob(RowSet store, TimeRange times, long bytes) {
+  Optional<Supplier<Runnable>> nextJob(RowSet store, long version, TimeRange times, long bytes) {
     Stretch last = stretches.isEmpty() ? null : stretches.getLast();
     if (last != null && last.pass != null) {
-      return Optional.of(reading(last, last.pass));
+      return last.isAwaited ? Optional.empty() : Optional.of(reading(last, last.pass));
     }
     if (last != null
-        && ((!hasRoom(times) && covers(times))
+        && ((!hasRoom(times) && !lacks(times))
             || times.latest() < last.halfway
             || last.times.latest() == Long.MAX_VALUE)) {
       return Optional.empty();
     }
-    // A pass sees no row that has expired by now.
-    Cutoff cutoff = store.cutoffAt(Long.MAX_VALUE);
-    long earliest = last == null ? times.earliest() : last.times.latest() + 1;
-    if (!cutoff.isNone() && (cutoff.column() != column() || cutoff.time() > earliest)) {
+    return begin(store, version, times, bytes);
+  }
+
+  /**
+   * Does a part of the pass that a step lacks, and says whether more is left. The step would have
+   * to read the same runs for its own rows, and so would each that follows. A pass that is on
+   * another thread may be slow to end, so it is begun again here.
+   *
+   * @param version as for {@link #nextJob}
+   */
+  boolean readFor(RowSet store, long version, TimeRange times, long bytes) {
+    if (covers(times)) {
+      return false;
+    }
+    if (!stretches.isEmpty() && stretches.getFirst().times.earliest() > times.earliest()) {
       clear();
+    } else if (isReading() && !stretches.getLast().isAwaited) {
+      letGo(stretches.removeLast());
+    }
+
+    Stretch last = stretches.isEmpty() ? null : stretches.getLast();
+    Optional<Supplier<Runnable>> job =
+        last != null && last.pass != null
+            ? Optional.of(reading(last, last.pass))
+            : begin(store, version, times, bytes);
+    if (job.isPresent()) {
+      stretches.getLast().isAwaited = true;
+      job.get().get().run();
+    }
+    return job.isPresent() && !covers(times);
+  }
+
+  /**
+   * Adds a stretch that reaches to the end of some times, and gives its first job. It starts at a
+   * version that all unfinished steps follow, since a shard that lags has logged many.
+   */
+  private Optional<Supplier<Runnable>> begin(
+      RowSet store, long version, TimeRange times, long bytes) {
+    Cutoff cutoff = store.cutoffAt(version);
+    if (!stretches.isEmpty() && !cutoff.isNone() && cutoff.time() - 1 > stretches.getLast().times.latest()) {
+      // The pass would see no row that has expired by its version.
+      clear();
+    }
+    if (!cutoff.isNone() && cutoff.column() != column()) {
       return Optional.empty();
     }
-    Stretch next = new Stretch(tree.lastEpoch(), earliest);
-    PinnedRows pinned = store.withTime(column()).latest().within(next.times).pin();
+    // The least long stands for NULL.
+    long earliest =
+        stretches.isEmpty()
+            ? Math.max(Long.MIN_VALUE + 1, cutoff.time())
+            : stretches.getLast().times.latest() + 1;
+
+    Stretch next = new Stretch(version, earliest);
+    PinnedRows pinned = store.withTime(column()).at(version).within(next.times).pin();
     ExpiryPass pass = new ExpiryPass(pinned.sources, tree.settings());
     next.pinned = pinned;
     next.pass = pass;
     stretches.add(next);
+    tree.forEachLater(store.number(), version, (rows, epoch) -> add(next, epoch, rows));
     return Optional.of(planning(next, pass, Math.max(earliest, times.latest()), bytes));
   }
 

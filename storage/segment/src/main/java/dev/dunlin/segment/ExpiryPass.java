@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import dev.dunlin.core.meter.MeterHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -74,6 +75,7 @@ final class ExpiryPass {
     while (nextRun < sources.runs().size()
         && readBytes < settings.memtableBytes() / 2
         && found.rowCount() < settings.memtableRows()) {
+      MeterHost.current().yieldIfDue();
       Run run = sources.runs().get(nextRun);
       // Blocks of wide rows are read one by one.
       boolean areWide = run.info.length() / run.blockCount() > 2 * settings.blockBytes();
@@ -99,6 +101,7 @@ final class ExpiryPass {
     for (Run run : sources.runs()) {
       int count = Math.clamp(run.blockCount() / SAMPLED_PART, 1, SAMPLED_BLOCKS_MAX);
       for (long taken = 0; taken < count; taken++) {
+        MeterHost.current().yieldIfDue();
         int number = (int) (taken * run.blockCount() / count);
         run.read(
             number,

@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import com.carrotsearch.hppc.cursors.LongObjectCursor;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.carrotsearch.hppc.procedures.ObjectProcedure;
 import dev.dunlin.core.Batch;
@@ -14,8 +15,9 @@ import java.util.function.Supplier;
  * Reads the rows that are about to expire from a tree's stores, on other threads, and keeps them as
  * {@link ExpiringRows}. A step of a horizon then reads nothing from the files.
  *
- * <p>No answer rests on it: a step reads whatever is missing by itself. But that may take seconds,
- * so a shard proposes no step while this {@link #isBehind}. The tree's thread uses it.
+ * <p>No answer rests on it: a step that finds its rows missing makes the pass by itself. But that
+ * may take seconds, so a shard proposes no step while this {@link #isBehind}. Replays and spares
+ * have no say in the steps, and pay once for each pass. The tree's thread uses it.
  */
 public final class ExpiryReadAhead {
   /** A step may read about as much by itself as this many memtables hold. */
@@ -42,6 +44,10 @@ public final class ExpiryReadAhead {
   private final List<Expected> expected = new ArrayList<>();
   private LongObjectHashMap<ExpiringRows> byStore = new LongObjectHashMap<>();
   private boolean isReading;
+  private long finishedEpoch;
+
+  /** An earlier version has rows that are gone, though no cutoff hides them any more. */
+  private long lastLossEpoch;
 
   ExpiryReadAhead(LsmTree tree, PageCache cache) {
     this.tree = tree;
@@ -57,6 +63,7 @@ public final class ExpiryReadAhead {
     LongObjectHashMap<ExpiringRows> former = byStore;
     byStore = new LongObjectHashMap<>();
     expected.clear();
+    finishedEpoch = finished;
     all.accept((store, column, from, to) -> {
       // The least long stands for NULL.
       long earliest = Math.max(Long.MIN_VALUE + 1, from);
@@ -65,7 +72,19 @@ public final class ExpiryReadAhead {
         expect(store.withTime(column), times, finished, former);
       }
     });
-    former.values().forEach((ObjectProcedure<ExpiringRows>) ExpiringRows::clear);
+    for (LongObjectCursor<ExpiringRows> each : former) {
+      // A step that nobody has expected may be in the middle of its pass.
+      if (each.value.askedVersion < finished || !byStore.putIfAbsent(each.key, each.value)) {
+        each.value.clear();
+      }
+    }
+  }
+
+  /** Lets go of all rows. */
+  void clear() {
+    byStore.values().forEach((ObjectProcedure<ExpiringRows>) ExpiringRows::clear);
+    byStore.clear();
+    expected.clear();
   }
 
   /** Whether a step that is not expected could have much to read. */
@@ -124,8 +143,29 @@ public final class ExpiryReadAhead {
         : cached.within(version, times);
   }
 
-  /** A store has lost rows in some other way than by a rising horizon. */
-  void forget(long store) {
+  /** See {@link ExpiringRows#readFor}. */
+  boolean readFor(RowSet store, long version, TimeRange times) {
+    SavedRuns runs = tree.savedRuns(store.number());
+    int column = store.layout().timeColumn();
+    ExpiringRows rows = byStore.get(store.number());
+    long start = Math.min(version, startVersion());
+    if (start < lastLossEpoch
+        || times.earliest() > times.latest()
+        || (rows != null && rows.column() != column)
+        || runs.overlapping(column, times).rowCount <= tree.settings().stepRows()) {
+      return false;
+    }
+    if (rows == null) {
+      rows = new ExpiringRows(tree, cache, store.layout());
+      byStore.put(store.number(), rows);
+    }
+    rows.askedVersion = Math.max(rows.askedVersion, version);
+    return rows.readFor(store, start, times, stretchBytes(runs.length));
+  }
+
+  /** A store loses rows in an epoch, in some other way than by a rising horizon. */
+  void forget(long store, long epoch) {
+    lastLossEpoch = Math.max(lastLossEpoch, epoch);
     ExpiringRows cached = byStore.get(store);
     if (cached != null) {
       cached.clear();
@@ -145,7 +185,7 @@ public final class ExpiryReadAhead {
         known != null && known.column() == column
             ? former.remove(store.number())
             : new ExpiringRows(tree, cache, store.layout());
-    rows.expect(times, store.cutoffAt(finished).time());
+    rows.forgetBefore(store.cutoffAt(finished).time());
     byStore.put(store.number(), rows);
     expected.add(
         new Expected(store, rows, times, runs.length, runs.overlapping(column, times).length));
@@ -158,21 +198,31 @@ public final class ExpiryReadAhead {
 
   /** Of a store that lacks rows for the next step, or of one that does not. */
   private Optional<Supplier<Runnable>> nextJob(boolean isLacking) {
-    double length = expected.stream().mapToDouble(Expected::length).sum();
-    double share =
-        Math.min(
-            1.0 / PASSES, (double) cache.expiringBytesMax() / ExpiringRows.STRETCHES_MAX / length);
+    long version = startVersion();
     for (Expected each : expected) {
-      if (each.rows().lacks(each.times()) == isLacking) {
+      if (version >= lastLossEpoch && each.rows().lacks(each.times()) == isLacking) {
         Optional<Supplier<Runnable>> job =
             each.rows()
-                .nextJob(each.store(), each.times(), (long) (share * (double) each.length()));
+                .nextJob(
+                    each.store(), version, each.times(), stretchBytes(each.length()));
         if (job.isPresent()) {
           return job;
         }
       }
     }
     return Optional.empty();
+  }
+
+  /** No step of this epoch or an earlier one is still to ask for its rows. */
+  private long startVersion() {
+    return Math.max(finishedEpoch, tree.readableFrom());
+  }
+
+  /** For a store whose runs have this length. */
+  private long stretchBytes(long length) {
+    double all = Math.max((double) length, expected.stream().mapToDouble(Expected::length).sum());
+    double share = (double) cache.expiringBytesMax() / ExpiringRows.STRETCHES_MAX / all;
+    return (long) (Math.min(1.0 / PASSES, share) * (double) length);
   }
 
   private boolean lacksMuch() {

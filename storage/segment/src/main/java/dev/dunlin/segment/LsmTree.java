@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.function.ObjLongConsumer;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -84,7 +85,6 @@ public final class LsmTree {
   private final LongHashSet emptyStores = new LongHashSet();
 
   private long switchCount;
-  private long lastEpoch;
   private long readableFrom;
   private long memtableBytes;
   private boolean isEncoding;
@@ -130,7 +130,7 @@ public final class LsmTree {
     check(generations.size() == 1 && offered.isEmpty(), "the tree has been in use");
     generations.getFirst().memtables.forEach(this::remove);
     due.clear();
-    expiryReadAhead.review(0, _ -> {});
+    expiryReadAhead.clear();
     emptyStores.clear();
     files.switchTo(manifest);
     generations.set(0, new Generation(manifest.cut()));
@@ -337,13 +337,14 @@ public final class LsmTree {
     return files.hold();
   }
 
-  /** No store has rows or a cutoff of a later epoch. */
-  long lastEpoch() {
-    return Math.max(lastEpoch, filesCut());
+  /** The earliest version that may be read. */
+  long readableFrom() {
+    return readableFrom;
   }
 
-  void noteEpoch(long epoch) {
-    lastEpoch = Math.max(lastEpoch, epoch);
+  /** Gives the rows that a store has been given after a version, each with its epoch. */
+  void forEachLater(long store, long version, ObjLongConsumer<Batch> out) {
+    memtablesByStore.getOrDefault(store, List.of()).forEach(one -> one.forEachLater(version, cache, out));
   }
 
   Sources latestSources(long store, Layout layout) {
@@ -405,7 +406,7 @@ public final class LsmTree {
   public void close() {
     offered.forEach(manifest -> manifest.release().run());
     offered.clear();
-    expiryReadAhead.review(0, _ -> {});
+    expiryReadAhead.clear();
     dropKeyFilters(_ -> true);
     files.switchTo(SegmentManifest.EMPTY);
   }
@@ -414,7 +415,6 @@ public final class LsmTree {
       long store, Layout layout, long epoch, Batch rows, boolean keepsVersions, boolean expires) {
     Memtable memtable = memtable(store, layout, epoch);
     memtableBytes += memtable.add(epoch, rows, keepsVersions, expires);
-    noteEpoch(epoch);
     expiryReadAhead.added(store, epoch, rows);
     KeyFilter filter = keyFilters.get(store);
     if (filter != null && filter.isInUse()) {

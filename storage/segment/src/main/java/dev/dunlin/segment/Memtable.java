@@ -1,5 +1,8 @@
 package dev.dunlin.segment;
 
+import static dev.dunlin.core.Invariants.check;
+import static java.util.Objects.requireNonNull;
+import java.util.function.ObjLongConsumer;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
@@ -101,6 +104,27 @@ final class Memtable {
       throw new AssertionError("version %d of a store that keeps none".formatted(version));
     }
     runs.addAll(opened);
+  }
+
+  /** Gives its rows of the epochs after a version that can still be read. */
+  void forEachLater(long version, PageCache cache, ObjLongConsumer<Batch> out) {
+    if (rowCount == 0 || version >= lastEpoch) {
+      return;
+    }
+    if (recent != null) {
+      recent.forEachLater(version, out);
+      return;
+    }
+    check(version < firstEpoch && firstEpoch == lastEpoch, "a memtable has lost its versions");
+    List<Run> runs = new ArrayList<>();
+    addSources(lastEpoch, cache, runs, List.of());
+    for (Run run : runs) {
+      Gathering all = new Gathering(layout, TimeRange.ALL);
+      run.read(0, run.blockCount(), block -> all.addWhole(block, 0, block.rowCount));
+      try (RowBuffer rows = all.decode()) {
+        out.accept(rows.toBatch(), lastEpoch);
+      }
+    }
   }
 
   List<EncodedRun> encoded() {

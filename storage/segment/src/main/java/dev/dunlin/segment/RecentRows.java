@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.function.ObjLongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -144,6 +145,20 @@ final class RecentRows {
       if (chunk.start < end) {
         out.accept(chunk.slice(chunk.start, Math.min(end, chunk.end)));
       }
+    }
+  }
+
+  /** Gives the rows of each epoch after a version, with that epoch. */
+  void forEachLater(long version, ObjLongConsumer<Batch> out) {
+    for (int at = 0, from = 0; at <= last; at += NUMBERS) {
+      int to = (int) epochs[at + ROW_COUNT];
+      while (epochs[at + EPOCH] > version && from < to) {
+        Chunk chunk = chunkOf(from);
+        int end = Math.min(to, chunk.end);
+        out.accept(chunk.slice(from, end), epochs[at + EPOCH]);
+        from = end;
+      }
+      from = to;
     }
   }
 

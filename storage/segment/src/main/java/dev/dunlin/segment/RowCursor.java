@@ -1,5 +1,6 @@
 package dev.dunlin.segment;
 
+import java.util.function.BooleanSupplier;
 import dev.dunlin.core.Batch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,9 +11,12 @@ import java.util.function.UnaryOperator;
  * so it may rest between steps for as long as its version can be read.
  */
 public final class RowCursor {
+  private static final BooleanSupplier NOTHING = () -> false;
+
   private final Supplier<Sources> sources;
   private final int stepRows;
   private final UnaryOperator<Batch> select;
+  private BooleanSupplier preparation = NOTHING;
   private long from;
   private long left;
 
@@ -30,11 +34,21 @@ public final class RowCursor {
     left = length;
   }
 
+  /** Takes steps that are to come first, until they say that no more are left. */
+  RowCursor after(BooleanSupplier steps) {
+    preparation = steps;
+    return this;
+  }
+
   /** Gives at most one batch, which is not empty, and says whether more may be left. */
   public boolean advance(Consumer<Batch> out) {
     if (left == 0) {
       return false;
     }
+    if (preparation.getAsBoolean()) {
+      return true;
+    }
+    preparation = NOTHING;
     Sources now = sources.get();
     long to = from + Math.min(left, now.stepEnd(from, stepRows) - from);
     Batch rows = now.gather(from, to).toBatch(from, to);

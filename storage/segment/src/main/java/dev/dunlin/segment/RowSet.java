@@ -158,6 +158,11 @@ public final class RowSet {
     return times.equals(TimeRange.ALL) ? pinned.sources() : pinned.sources().within(times);
   }
 
+  /** Does a part of the reading for {@link #expiringSources}, and says whether more is left. */
+  boolean readExpiring(long version, TimeRange times) {
+    return tree.expiryReadAhead().readFor(this, version, times);
+  }
+
   /** The same for the times that a horizon passes after that version. */
   Sources expiringSources(long version, TimeRange times) {
     return tree.expiryReadAhead()

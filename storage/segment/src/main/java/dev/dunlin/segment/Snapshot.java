@@ -129,7 +129,8 @@ public final class Snapshot {
         stepRows,
         Positions.first(arc.from()),
         Math.clamp(arc.to() - arc.from(), 0, Arc.TURN) * Positions.KEY_SPAN,
-        UnaryOperator.identity());
+        UnaryOperator.identity())
+        .after(() -> isExpiring && rows.readExpiring(version, times));
   }
 
   /** As {@link #get}, in steps. */

@@ -26,6 +26,7 @@ public final class StoreHorizon {
   final class OfStore {
     private final Layout layout;
     private final IntUnaryOperator placeOf;
+    private boolean isRecorded;
 
     private OfStore(Layout layout, IntUnaryOperator placeOf) {
       this.layout = layout;
@@ -101,7 +102,7 @@ public final class StoreHorizon {
     check(epoch >= steps.getLast().epoch(), "a horizon is moved in a past epoch");
     if (!cutoff.covers(last)) {
       stores.forEach((store, own) -> {
-        tree.expiryReadAhead().forget(store);
+        tree.expiryReadAhead().forget(store, epoch);
         if (record(store, own, epoch, last)) {
           tree.closeMemtable(store, epoch);
         }
@@ -109,7 +110,6 @@ public final class StoreHorizon {
       ended.add(new Step(epoch, last));
     }
     steps.add(new Step(epoch, cutoff));
-    tree.noteEpoch(epoch);
     while (steps.size() > 1 && steps.get(1).epoch() <= tree.earliestVersionInUse()) {
       steps.removeFirst();
     }
@@ -140,17 +140,22 @@ public final class StoreHorizon {
 
   /**
    * All rows from one cut up to the next have been added. Most operators have stores that stay
-   * empty, and those need no cutoff.
+   * empty, and those need no cutoff. A store's first rows get one even if it has not moved, since
+   * merges keep only such stores in slices of time.
    */
   void recordAt(long lastCut, long cut) {
     Cutoff cutoff = at(cut);
-    if (!at(lastCut).covers(cutoff)) {
-      stores.forEach((store, own) -> {
-        if (tree.hasRows(store)) {
-          var _ = record(store, own, cut, cutoff);
-        }
-      });
+    if (cutoff.isNone()) {
+      return;
     }
+    boolean hasMoved = !at(lastCut).covers(cutoff);
+    stores.forEach(
+        (store, own) -> {
+          if ((hasMoved || !own.isRecorded) && tree.hasRows(store)) {
+            own.isRecorded = true;
+            var _ = record(store, own, cut, cutoff);
+          }
+        });
   }
 
   /** Returns false if the store lacks the cutoff's column. */

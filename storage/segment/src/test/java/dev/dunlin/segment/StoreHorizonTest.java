@@ -1,5 +1,7 @@
 package dev.dunlin.segment;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -133,6 +135,65 @@ class StoreHorizonTest {
     assertThat(readBytes[0]).isLessThan(20 * saved.length());
   }
 
+  /** As a spare or a replay, whose tables have applied many steps that its operators have not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stepsThatNobodyHasReadAheadForReadALongRunOnlyOnce(boolean areExpected) {
+    int steps = 20;
+    SegmentSettings settings = new SegmentSettings(64, 512, 256);
+    Random random = new Random(1);
+    BatchBuilder rows = new BatchBuilder(TYPES, 0);
+    LongStream.range(0, 100_000).forEach(time -> rows.add(1, random.nextLong(), time, 0L));
+    Segment saved =
+        Segment.inMemory(List.of(EncodedRun.of(1, open(1).layout(), rows.build(), settings)));
+    long[] readBytes = {0};
+    segments.add(
+        saved.withBytes(
+            (offset, length) -> {
+              readBytes[0] += length;
+              return saved.bytes().read(offset, length);
+            }));
+    tree = new LsmTree(_ -> true, settings);
+    tree.startFrom(manifest(1));
+    horizon = tree.newHorizon();
+    for (long step = 1; step <= steps; step++) {
+      horizon.moveTo(1 + step, new Cutoff(1, 50 * step));
+      BatchBuilder late = new BatchBuilder(TYPES, 1).add(1, step, 50 * step, 0L);
+      // The first epoch fills a memtable by itself, and is then kept only as runs.
+      LongStream.range(0, step == 1 ? 512 : 0).forEach(key -> late.add(1, -key, 90_000L, 0L));
+      open(1).add(1 + step, late.build());
+    }
+    tree.advance();
+
+    for (long step = 1; step <= steps; step++) {
+      RowCursor expired = open(1).expiringIn(1 + step).cursor(Arc.WHOLE);
+      List<Batch> found = new ArrayList<>();
+      while (expired.advance(found::add)) {
+        tree.expiryReadAhead()
+            .review(
+                step,
+                next -> {
+                  if (areExpected) {
+                    next.expect(open(1), 1, 50 * steps, 50 * steps + 50);
+                  }
+                });
+        tree.expiryReadAhead().advance(this::putAside);
+      }
+      assertThat(collect(found::forEach)).hasSize(step == 1 ? 50 : 51);
+    }
+    assertThat(readBytes[0]).isLessThan(2 * saved.length());
+  }
+
+  @Test
+  void aStoreRecordsItsFirstCutoffThoughTheHorizonStandsStill() {
+    horizon.moveTo(1, new Cutoff(1, 1));
+    RowSet rows = open(1);
+    cutIfDue(CUT_EPOCHS, MergePolicy.DEFAULT);
+    rows.add(CUT_EPOCHS + 1, new BatchBuilder(TYPES, 1).add(1, 7L, 9L, 0L).build());
+    cutIfDue(2 * CUT_EPOCHS, MergePolicy.DEFAULT);
+    assertThat(manifest(2 * CUT_EPOCHS).discardedBefore(1)).isOne();
+  }
+
   private void expect(long epoch, int column, long to) {
     tree.expiryReadAhead()
         .review(epoch - 1, next -> next.expect(open(column), column, horizon.latest().time(), to));
@@ -154,12 +215,14 @@ class StoreHorizonTest {
   private void compareWithLists(int seed) {
     Random random = new Random(seed);
     List<List<Long>> live = new ArrayList<>();
+    // The steps whose rows have yet to be read, as by operators that lag behind their table.
+    NavigableMap<Long, Runnable> unread = new TreeMap<>();
     int column = 1;
     for (long epoch = 1; epoch < 200; epoch++) {
       String where = "seed %d, epoch %d".formatted(seed, epoch);
       List<List<Long>> before = List.copyOf(live);
       if (random.nextInt(4) > 0) {
-        expect(epoch, column, epoch - 40);
+        expect(unread.isEmpty() ? epoch : unread.firstKey(), column, epoch - 40);
       }
       for (int count = random.nextInt(12); count > 0; count--) {
         tree.expiryReadAhead().advance(this::putAside);
@@ -177,7 +240,11 @@ class StoreHorizonTest {
       open(column).add(epoch, change(live, epoch, random));
 
       if (horizon.risesIn(epoch)) {
-        assertThat(rowsOf(open(column).expiringIn(epoch))).as(where).isEqualTo(Set.copyOf(expired));
+        Snapshot step = open(column).expiringIn(epoch);
+        unread.put(epoch, () -> assertThat(rowsOf(step)).as(where).isEqualTo(Set.copyOf(expired)));
+      }
+      while (!unread.isEmpty() && (epoch % CUT_EPOCHS == 0 || random.nextBoolean())) {
+        unread.pollFirstEntry().getValue().run();
       }
       assertThat(rowsOf(open(column).at(epoch - 1))).as(where).isEqualTo(Set.copyOf(before));
       cutIfDue(epoch, MergePolicy.TINY);
