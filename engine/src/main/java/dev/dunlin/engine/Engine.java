@@ -161,7 +161,8 @@ public final class Engine {
             checkpointThread,
             environment.eventLoop(),
             workerTimes.workers().stream()
-                .map(thread -> new WorkerThread(thread, environment.helpers()))
+                .map(thread ->
+                    new WorkerThread(thread, environment.helpers(), environment.spareTime()))
                 .toList(),
             environment.memory(),
             environment.observer());

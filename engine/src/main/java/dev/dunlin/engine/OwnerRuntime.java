@@ -25,6 +25,7 @@ import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.machine.shard.ShardWorker;
 import dev.dunlin.engine.replica.epoch.Epochs;
+import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.engine.replica.epoch.WriteRoute;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
@@ -131,6 +132,7 @@ final class OwnerRuntime implements Cluster {
             resourcePressure,
             ownsFirstShard,
             seat.roster.shards().size(),
+            Math.max(parts.settings().epochMillis(), Sizing.epochMillis(seat.roster)),
             gateway::readAt,
             this::log);
   }

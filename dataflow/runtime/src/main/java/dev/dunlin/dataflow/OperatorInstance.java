@@ -151,6 +151,11 @@ interface OperatorInstance {
       shard.scanTable(table, epoch, arc, demand, rows);
     }
 
+    @Override
+    public void forEachExpiring(int column, ObjIntConsumer<RowSet> out) {
+      shard.willReadExpired(table);
+    }
+
     /** The shard has moved the horizon of the table's stores. */
     @Override
     public boolean expireIn(long epoch, Cutoff next, StoreHorizon unused) {

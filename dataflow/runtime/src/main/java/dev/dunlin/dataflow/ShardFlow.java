@@ -72,6 +72,11 @@ public interface ShardFlow {
      */
     void scanTable(RelationId table, long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows);
 
+    /**
+     * Says that the next steps will ask for a table's {@link #expiredRows}. It keeps the stores.
+     */
+    default void willReadExpired(RelationId table) {}
+
     /** The rows that a table's horizon has passed in an open epoch. */
     default Steps expiredRows(RelationId table, long epoch) {
       return _ -> false;

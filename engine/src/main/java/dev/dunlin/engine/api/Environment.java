@@ -27,6 +27,7 @@ import java.util.random.RandomGenerator;
  *     for one
  * @param workers each runs its tasks one at a time, in order, and owns one shard or more
  * @param helpers take the workers' long chores, such as encoding a checkpoint, in any order
+ * @param spareTime takes long work that nothing waits for yet, and lets the workers go first
  * @param queries runs the last steps of one-off queries, in any order
  * @param offload takes the event loop's work on rows
  * @param calendar the time of day, for retention, and for the versions after a cold start
@@ -42,6 +43,7 @@ public record Environment(
     Executor mergers,
     List<Executor> workers,
     Executor helpers,
+    Executor spareTime,
     Executor queries,
     Offload offload,
     Network network,

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.control;
 
+import dev.dunlin.core.Loop;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.dataflow.CpuPeriod;
 import dev.dunlin.dataflow.Overrun;
@@ -45,6 +46,7 @@ public final class BackfillCoordinator {
 
   private final LocalShards localShards;
   private final BuildSettings settings;
+  private final Loop eventLoop;
   private final Memory memory;
   private final ResourcePressure resourcePressure;
 
@@ -72,6 +74,7 @@ public final class BackfillCoordinator {
   private int surveysOut;
   private long surveyed;
   private long surveyedAll;
+  private boolean isResting;
   private boolean swelling;
   private boolean abandoned;
 
@@ -83,6 +86,7 @@ public final class BackfillCoordinator {
       ResourcePressure resourcePressure,
       boolean movesScans,
       int shardCount,
+      long epochMillis,
       ReplaceChecks.Reader reader,
       Consumer<BuildOrder> log) {
     this.localShards = localShards;
@@ -93,7 +97,8 @@ public final class BackfillCoordinator {
     this.resourcePressure = resourcePressure;
 
     memory = environment.memory();
-    backfillPacer = new BackfillPacer(settings, environment.eventLoop());
+    backfillPacer = new BackfillPacer(settings, environment.eventLoop(), epochMillis);
+    eventLoop = environment.eventLoop();
     oldViews = new OldViews(environment, log);
     overloads =
         new Overloads(
@@ -140,6 +145,10 @@ public final class BackfillCoordinator {
     overloads.advance(localShards.catalogHistory().current() - 1, localShards.finished());
     Plan plan = localShards.catalogHistory().epochCatalog().plan();
     if (movesScans) {
+      backfillPacer.noteInput(
+          localShards.ownedWorkers().stream()
+              .mapToLong(each -> each.footprint().inputBytes())
+              .sum());
       backfillPacer.observe(plan, localShards.catalogHistory().current(), localShards.finished());
       oldViews.resumeReplaces(localShards.catalogHistory().epochCatalog());
       if (resourcePressure.hasDiskRoom() && resourcePressure.hasRoomForBuilds()) {
@@ -305,16 +314,30 @@ public final class BackfillCoordinator {
     logged.addAll(orders);
     if (movesScans
         && resourcePressure.hasDiskForSteps()
-        && backfillPacer.mayStep(resourcePressure.isAnyTight() || crowdsSpares())) {
+        && backfillPacer.mayStep(resourcePressure.isAnyTight())) {
       backfillPacer.weigh(surveys.stream().map(Survey::lastStep).toList());
-      backfillPacer.step(plan.scans(), sizes.rows(), readAhead()).forEach(log);
+      if (backfillPacer.restMillis() == 0 || plan.scans().isEmpty()) {
+        backfillPacer.step(plan.scans(), sizes.rows(), readAhead()).forEach(log);
+      } else {
+        surveyAgainIn(backfillPacer.restMillis());
+      }
     }
     advance();
   }
 
-  /** Spares rest if the shortage lasts, and a build can wait better than they can. */
-  private boolean crowdsSpares() {
-    return localShards.hasSpares() && resourcePressure.areMostShortOfCpu();
+  /** With no writes, the next epoch may be a second away. */
+  private void surveyAgainIn(long millis) {
+    if (!isResting) {
+      isResting = true;
+      eventLoop.schedule(
+          millis,
+          () -> {
+            isResting = false;
+            if (!abandoned && surveysOut == 0) {
+              survey(1);
+            }
+          });
+    }
   }
 
   /** By tag, what the slowest shard has read, with the first shard's count of rows. */

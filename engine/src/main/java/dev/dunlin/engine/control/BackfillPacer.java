@@ -7,7 +7,7 @@ import dev.dunlin.dataflow.Scan;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
 import dev.dunlin.engine.machine.shard.ReadAheadReport;
-import dev.dunlin.engine.machine.shard.StepAllowance;
+import dev.dunlin.engine.machine.shard.StepBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,9 +21,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the steps of all scans. A step grows while its epoch takes little longer than one with no
- * step, and halves when it takes much longer. It also stays so small that its rows take a fraction
- * of what a pass may hold.
+ * Chooses the steps of all scans. A step grows while it keeps to the {@link StepBudget}, and
+ * shrinks when it does not. It also stays so small that its rows take a fraction of what a pass may
+ * hold. Each step costs two epochs of its own, so steps come no more often than the live epochs do.
  *
  * <p>One step is under way at a time, so there are fewer when epochs queue up. But in a large
  * cluster an epoch mostly waits for messages. A second step may then follow before the first has
@@ -63,6 +63,16 @@ final class BackfillPacer {
   /** To send, store and encode a step's rows takes about as long again as its operators do. */
   private static final double CPU_FACTOR = 2;
 
+  /** However late its epochs are, a step may keep a worker busy for this part of its allowance. */
+  private static final double LEAST_PART = 1.0 / 8;
+
+  /**
+   * After so long with no write, only reads can wait for a step, and it may take so much longer.
+   */
+  private static final long QUIET_MILLIS = 2_000;
+
+  private static final double QUIET_FACTOR = 3;
+
   /** Steps may overlap where one would take this long even with no rows. */
   private static final double OVERLAP_MILLIS_MIN = 250;
 
@@ -85,39 +95,41 @@ final class BackfillPacer {
   /** So many steps with no new build end a succession. */
   private static final int CALM_STEPS = 8;
 
+  private static final int QUICK_STEPS = 3;
+
   /** A step that has been logged, with the sizes that it was given. */
   private static final class Step {
     final double rows;
     final double scale;
     final long loggedAtMillis;
-    final boolean isOverlapping;
 
     /** Known once it governs. */
     long epoch = Long.MAX_VALUE;
 
     // Known once it has finished.
-    double extraMillis;
-    double extraMillisMax;
+    long addedMillis;
 
-    Step(double rows, double scale, long loggedAtMillis, boolean isOverlapping) {
+    Step(double rows, double scale, long loggedAtMillis) {
       this.rows = rows;
       this.scale = scale;
       this.loggedAtMillis = loggedAtMillis;
-      this.isOverlapping = isOverlapping;
     }
   }
 
   private final BuildSettings settings;
   private final Loop clock;
+  private final long epochMillis;
+  private final StepBudget budget = new StepBudget();
 
   /** When each unfinished epoch was known to be closed. */
   private final Deque<Long> closedAtMillis = new ArrayDeque<>();
 
   private long closed;
   private long finished;
-  private double ordinaryMillis;
+  private long lastOrdinaryMillis;
+  private long inputBytes;
+  private long lastInputAtMillis;
 
-  private long lastClosedAtMillis;
   private Set<Long> readAheadTags = Set.of();
   private double scale = 1;
 
@@ -138,6 +150,7 @@ final class BackfillPacer {
 
   private boolean isWary;
   private double lastRows;
+  private double triedRows;
   private double weighedRows;
   private double weighedLoad;
   private long weighedEpoch;
@@ -157,9 +170,12 @@ final class BackfillPacer {
   private long loggedAfter;
   private long loggedAtMillis;
 
-  BackfillPacer(BuildSettings settings, Loop clock) {
+  /** {@code epochMillis} is about how long an epoch stays open under load. */
+  BackfillPacer(BuildSettings settings, Loop clock, long epochMillis) {
+    this.epochMillis = epochMillis;
     this.settings = settings;
     this.clock = clock;
+    lastInputAtMillis = clock.nowMillis();
   }
 
   /**
@@ -180,9 +196,7 @@ final class BackfillPacer {
       closedAtMillis.add(clock.nowMillis());
     }
     while (finished < finishedNow) {
-      long atMillis = closedAtMillis.removeFirst();
-      judge(++finished, clock.nowMillis() - atMillis, atMillis - lastClosedAtMillis);
-      lastClosedAtMillis = atMillis;
+      judge(++finished, clock.nowMillis() - closedAtMillis.removeFirst());
     }
   }
 
@@ -194,6 +208,13 @@ final class BackfillPacer {
         && (!isTight || clock.nowMillis() - loggedAtMillis >= TIGHT_GAP_MILLIS);
   }
 
+  /** How long the next step is to wait. The first few only find out what rows cost, and do not. */
+  long restMillis() {
+    return ends.isEmpty() || calmSteps < QUICK_STEPS || settings.slices() > 1
+        ? 0
+        : Math.max(0, loggedAtMillis + epochMillis - clock.nowMillis());
+  }
+
   /**
    * Takes how often a build under way has had to start over. After the first time, a scan starts
    * with one row, and only the smallest moves. A join then has all of its small side before the
@@ -201,6 +222,12 @@ final class BackfillPacer {
    */
   void setFloods(int count) {
     floods = count;
+  }
+
+  /** Takes a running total of this node's input. */
+  void noteInput(long bytes) {
+    lastInputAtMillis = bytes == inputBytes ? lastInputAtMillis : clock.nowMillis();
+    inputBytes = bytes;
   }
 
   /** Takes what the last finished step has cost some shards. */
@@ -223,13 +250,21 @@ final class BackfillPacer {
     weighedRows = KEPT_PART * weighedRows + step.rows;
     weighedLoad = KEPT_PART * weighedLoad + load;
     double fitting = weighedLoad > 0 ? weighedRows * LOAD_MAX / weighedLoad : Double.MAX_VALUE;
-    double grown = (isWary ? WARY_GROWTH_MAX : GROWTH_MAX) * Math.max(1, step.rows);
+    // A step that has had to wait for the reading says nothing against the larger ones before it.
+    triedRows = isWary ? step.rows : Math.max(triedRows, step.rows);
+    double grown = (isWary ? WARY_GROWTH_MAX : GROWTH_MAX) * Math.max(1, triedRows);
     rowsMax = Math.max(1, Math.min(fitting / Math.pow(SHRINKING, floods), grown));
     // An epoch's length is too noisy to show that a step has cost next to nothing. CPU time can.
-    double growth = step.extraMillisMax / Math.max(step.extraMillis, CPU_FACTOR * cpuMillis);
+    double allowedMillis = allowedMillis();
+    double stepScale = step.rows / (double) settings.sliceRows();
+    double growth = allowedMillis / Math.max((double) step.addedMillis, CPU_FACTOR * cpuMillis);
     if (!isWary && growth > WARY_GROWTH_MAX) {
-      scale =
-          Math.max(scale, Math.min(growth, GROWTH_MAX) * step.rows / (double) settings.sliceRows());
+      scale = Math.max(scale, Math.min(growth, GROWTH_MAX) * stepScale);
+    }
+    // A step that is not very short shows how many rows would fill the allowance.
+    if (cpuMillis > allowedMillis / GROWTH_MAX) {
+      double filling = stepScale * allowedMillis / cpuMillis;
+      scale = Math.clamp(scale, isWary ? 0 : LEAST_PART * filling, filling);
     }
   }
 
@@ -277,6 +312,7 @@ final class BackfillPacer {
         scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
         scaleMin = FIRST_SCALE;
         rowsMax = floods > 0 ? 1 : Math.min(rowsMax, FIRST_ROWS);
+        triedRows = 0;
         weighedRows = 0;
         weighedLoad = 0;
       }
@@ -289,13 +325,12 @@ final class BackfillPacer {
 
     if (scans.isEmpty()) {
       mayOverlap = false;
-      ordinaryMillis = 0;
       scale = 1;
       rowsMax = Double.POSITIVE_INFINITY;
     } else {
       loggedAfter = closed;
       loggedAtMillis = clock.nowMillis();
-      steps.add(new Step(lastRows, scale, loggedAtMillis, finished < stepEpoch));
+      steps.add(new Step(lastRows, scale, loggedAtMillis));
     }
     return unapplied;
   }
@@ -377,26 +412,31 @@ final class BackfillPacer {
                 && move.cursor() > scan.cursor());
   }
 
-  private void judge(long epoch, long millis, long millisOpen) {
-    for (Step step : steps) {
-      // An epoch between two overlapping steps may have waited for the first.
-      if (epoch == step.epoch - 1 && !step.isOverlapping) {
-        ordinaryMillis = ordinaryMillis == 0 ? millis : (ordinaryMillis + millis) / 2;
-      } else if (epoch == step.epoch) {
-        step.extraMillisMax = StepAllowance.millis((double) millisOpen, ordinaryMillis);
-        step.extraMillis = millis - ordinaryMillis;
-        double cost = step.extraMillis / step.extraMillisMax;
-        scale = adjusted(step.scale, cost);
-        amplifiedScale = Math.clamp(adjusted(amplifiedScale, cost), AMPLIFIED_SCALE_MIN, SCALE_MAX);
-        double waitedMillis = (double) (clock.nowMillis() - step.loggedAtMillis) - step.extraMillis;
-        mayOverlap = cost <= 2 && !isWary && waitedMillis >= OVERLAP_MILLIS_MIN;
-      }
+  private void judge(long epoch, long millis) {
+    Step step = steps.stream().filter(each -> each.epoch == epoch).findFirst().orElse(null);
+    if (step == null) {
+      // The smallest steps delay nothing, so the epochs between them show what is usual by now.
+      boolean isAmongSteps = !ends.isEmpty() && !isWary && scale > SCALE_MIN;
+      budget.noteOrdinary((double) millis, isAmongSteps);
+      lastOrdinaryMillis = isAmongSteps ? lastOrdinaryMillis : millis;
+      return;
     }
+    double extraMillis = budget.extraMillis((double) millis);
+    step.addedMillis = millis - lastOrdinaryMillis;
+    double cost = extraMillis / allowedMillis();
+    scale = adjusted(step.scale, cost);
+    amplifiedScale = Math.clamp(adjusted(amplifiedScale, cost), AMPLIFIED_SCALE_MIN, SCALE_MAX);
+    double waitedMillis = (double) (clock.nowMillis() - step.loggedAtMillis) - extraMillis;
+    mayOverlap = cost <= 2 && !isWary && waitedMillis >= OVERLAP_MILLIS_MIN;
+  }
+
+  private double allowedMillis() {
+    boolean isQuiet = clock.nowMillis() - lastInputAtMillis >= QUIET_MILLIS;
+    return (isQuiet ? QUIET_FACTOR : 1) * budget.allowedMillis((double) epochMillis);
   }
 
   /** {@code cost} is the time that a step has added, as a share of what it may add. */
   private static double adjusted(double scale, double cost) {
-    double growth = cost <= 0.25 ? 4 : 2;
-    return scale * (cost <= 1 ? growth : cost <= 2 ? 1 : 0.5);
+    return scale / Math.clamp(cost, 0.25, 2);
   }
 }

@@ -16,14 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One scan of a million rows, on a cluster whose epochs take no time. */
+/** One scan, on a cluster whose epochs take no time but for their steps. */
 class BackfillPacerTest implements Loop {
   private static final RelationId TABLE = new RelationId(1);
   private static final long ROWS = 1_000_000;
   private static final Plan NO_SCANS = new SharedPlanner().plan();
 
-  private final BackfillPacer pacer = new BackfillPacer(BuildSettings.DEFAULT, this);
+  private final BackfillPacer pacer = new BackfillPacer(BuildSettings.DEFAULT, this, 20);
   private long epoch = 1;
+  private long nowMillis;
   private long cursor;
   private long end;
   private boolean hasAmplifiedScan;
@@ -50,6 +51,30 @@ class BackfillPacerTest implements Loop {
     assertThat(step(true)).isEqualTo(32);
   }
 
+  /**
+   * A worker that takes 1 ms for 1,000 rows. The epoch before a step finishes with it, as where the
+   * worker begins the next before it has ended the last.
+   */
+  @Test
+  void stepsDoNotGrowWithTheLatenessThatTheyCause() {
+    long rows = 1_000_000_000;
+    for (int step = 0; step < 60; step++) {
+      Scan scan = new Scan(0, cursor, Scan.TURN, Set.of(TABLE), false, Optional.empty());
+      pacer.observe(NO_SCANS, epoch + 1, epoch);
+      cursor = pacer.step(List.of(scan), Map.of(TABLE, rows), Map.of()).getFirst().cursor();
+      long millis = (cursor - scan.cursor()) * rows / Scan.TURN / 1_000;
+      assertThat(millis).as("step %d", step).isLessThan(60);
+      epoch += 2;
+      pacer.observe(NO_SCANS, epoch, epoch - 2);
+      pacer.observe(NO_SCANS, epoch + 1, epoch - 2);
+      nowMillis += millis;
+      pacer.noteInput(step + 1);
+      pacer.observe(NO_SCANS, epoch + 1, epoch);
+      pacer.weigh(List.of(new Survey.ScanStep(epoch, 0, 0)));
+    }
+    assertThat(cursor * rows / Scan.TURN).isGreaterThan(50 * 10_000);
+  }
+
   /** Gives the rows that the step takes. */
   private long step(boolean isJoined) {
     end = isJoined ? cursor + Scan.TURN : end;
@@ -68,7 +93,7 @@ class BackfillPacerTest implements Loop {
 
   @Override
   public long nowMillis() {
-    return 0;
+    return nowMillis;
   }
 
   @Override

@@ -67,6 +67,7 @@ final class LoneGateway implements Cluster, Loop {
                 List.of(),
                 this,
                 this,
+                this,
                 null,
                 null,
                 null,

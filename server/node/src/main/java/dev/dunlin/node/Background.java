@@ -4,23 +4,32 @@ import dev.dunlin.core.meter.StatementMemory;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
- * Runs the long parts of one-off queries. A task has a thread of its own, so that it can yield in
- * the middle of an expression, but only a few run at once. The one that has had the fewest turns
- * goes next, so a short query passes any number of long ones.
+ * Runs work that no epoch waits for: one-off queries, and reading ahead for builds and expiry. A
+ * task has a thread of its own, so that it can yield in the middle of an expression, but only a few
+ * run at once. The one that has had the fewest turns goes next, so a short query passes any number
+ * of long ones. A long task runs only in {@link SpareTime}.
  */
 final class Background implements AutoCloseable {
+  /** A task that has had more turns than this is long. */
+  static final long LONG_TURNS = 64;
+
   private static final long TURN_NANOS = 5_000_000;
 
   private final StatementMemory memory;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Priority.EPOCHS.threads("background-"));
-  private final Executor guarded;
+
+  /** These also give way to the event loop and the disks, which the spare time does not count. */
+  private final ExecutorService longThreads =
+      Executors.newCachedThreadPool(Priority.SLACK.threads("spare-time-"));
+
+  private final Guard guard;
+  private final SpareTime spareTime;
   private final Queue<Task> waiting =
       new PriorityQueue<>(
           Comparator.<Task>comparingLong(task -> task.turns)
@@ -28,10 +37,11 @@ final class Background implements AutoCloseable {
   private int freePlaces;
   private long tickets;
 
-  Background(int places, StatementMemory memory, Guard guard) {
+  Background(int places, SpareTime spareTime, StatementMemory memory, Guard guard) {
     this.memory = memory;
     freePlaces = places;
-    guarded = guard.over(threads);
+    this.spareTime = spareTime;
+    this.guard = guard;
   }
 
   void run(long turnsHad, Runnable work) {
@@ -41,6 +51,7 @@ final class Background implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdown();
+    longThreads.shutdown();
   }
 
   private synchronized void enqueue(Task task) {
@@ -60,7 +71,7 @@ final class Background implements AutoCloseable {
       next.turns++;
       if (!next.hasStarted) {
         next.hasStarted = true;
-        guarded.execute(next);
+        guard.over(next.isLong() ? longThreads : threads).execute(next);
       } else {
         next.resumed.release();
       }
@@ -75,6 +86,9 @@ final class Background implements AutoCloseable {
     private boolean hasStarted;
     private long turnEndNanos;
 
+    /** Until then it goes on even if the workers want its core. */
+    private long takenEndNanos;
+
     Task(long turnsHad, Runnable work) {
       super(memory, Background.this);
       this.work = work;
@@ -84,7 +98,9 @@ final class Background implements AutoCloseable {
     @Override
     public void run() {
       turnEndNanos = System.nanoTime() + TURN_NANOS;
+      takenEndNanos = System.nanoTime();
       try {
+        yieldIfDue();
         during(work);
       } finally {
         leavePlace();
@@ -93,12 +109,28 @@ final class Background implements AutoCloseable {
 
     @Override
     public void yieldIfDue() {
-      if (System.nanoTime() - turnEndNanos > 0) {
+      long now = System.nanoTime();
+      if (isLong() && !spareTime.isNow() && now - takenEndNanos >= 0) {
+        leavePlace();
+        long takenNanos = spareTime.await();
+        enqueue(this);
+        resume(takenNanos);
+      } else if (now - turnEndNanos > 0) {
         enqueue(this);
         leavePlace();
-        resumed.acquireUninterruptibly();
-        turnEndNanos = System.nanoTime() + TURN_NANOS;
+        resume(0);
       }
+    }
+
+    boolean isLong() {
+      return turns > LONG_TURNS;
+    }
+
+    private void resume(long takenNanos) {
+      resumed.acquireUninterruptibly();
+      long now = System.nanoTime();
+      turnEndNanos = now + TURN_NANOS;
+      takenEndNanos = now + takenNanos;
     }
   }
 }

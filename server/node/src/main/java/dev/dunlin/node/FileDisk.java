@@ -4,7 +4,6 @@ import dev.dunlin.core.disk.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -28,6 +28,14 @@ enum Priority {
     this.sliceMillis = sliceMillis;
   }
 
+  /**
+   * The optimizing compiler works for a minute of a core after a start. At the priority of the
+   * event loop it would leave a worker a third of a small node, just when that has most to do.
+   */
+  void giveToCompiler() {
+    Linux.giveWay("C2 Compiler", niceness, Duration.ofMillis(sliceMillis));
+  }
+
   /** Makes daemon threads, which are numbered after {@code prefix}. */
   ThreadFactory threads(String prefix) {
     ThreadFactory threads = Thread.ofPlatform().daemon().name(prefix, 0).factory();

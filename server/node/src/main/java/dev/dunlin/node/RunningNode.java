@@ -350,6 +350,7 @@ public final class RunningNode implements AutoCloseable {
             keep(new Mergers(options.cores(), guard)),
             workers.forShards(),
             workers.forChores(),
+            workers.inSpareTime(),
             workers.forQueries(),
             keep(new Packers(options.cores(), eventLoop, guard)),
             links,

@@ -34,6 +34,7 @@ final class Workers implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   private final Guard guard;
+  private final SpareTime spareTime;
   private final Background background;
   private final Suspects suspects;
   private final FailedStarts failedStarts;
@@ -49,9 +50,11 @@ final class Workers implements AutoCloseable {
     suspects = new Suspects(directory.resolve("suspects"));
     failedStarts = new FailedStarts(directory, suspects.barsAny());
     this.guard = guard;
+    Priority.CHECKPOINTS.giveToCompiler();
     long heapBytes = Runtime.getRuntime().maxMemory();
     StatementMemory memory = new StatementMemory(queries);
-    background = new Background(Math.ceilDiv(cores, 2), memory, guard);
+    spareTime = new SpareTime(cores);
+    background = new Background(Math.ceilDiv(cores, 2), spareTime, memory, guard);
     AtomicReference<List<Object>> stops = new AtomicReference<>(List.of());
     ThreadFactory threads =
         hosted(
@@ -112,11 +115,15 @@ final class Workers implements AutoCloseable {
   }
 
   List<Executor> forShards() {
-    return forShards.stream().map(guard::over).map(Workers::blaming).toList();
+    return forShards.stream().map(guard::over).map(Workers::blaming).map(spareTime::after).toList();
   }
 
   Executor forChores() {
     return chores;
+  }
+
+  Executor inSpareTime() {
+    return task -> background.run(Background.LONG_TURNS, task);
   }
 
   Executor forQueries() {

@@ -181,7 +181,9 @@ final class ExpiringRows {
   private Optional<Supplier<Runnable>> begin(
       RowSet store, long version, TimeRange times, long bytes) {
     Cutoff cutoff = store.cutoffAt(version);
-    if (!stretches.isEmpty() && !cutoff.isNone() && cutoff.time() - 1 > stretches.getLast().times.latest()) {
+    if (!stretches.isEmpty()
+        && !cutoff.isNone()
+        && cutoff.time() - 1 > stretches.getLast().times.latest()) {
       // The pass would see no row that has expired by its version.
       clear();
     }

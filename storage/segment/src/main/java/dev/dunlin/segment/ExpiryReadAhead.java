@@ -1,7 +1,7 @@
 package dev.dunlin.segment;
 
-import com.carrotsearch.hppc.cursors.LongObjectCursor;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.carrotsearch.hppc.cursors.LongObjectCursor;
 import com.carrotsearch.hppc.procedures.ObjectProcedure;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.Offload;
@@ -202,9 +202,7 @@ public final class ExpiryReadAhead {
     for (Expected each : expected) {
       if (version >= lastLossEpoch && each.rows().lacks(each.times()) == isLacking) {
         Optional<Supplier<Runnable>> job =
-            each.rows()
-                .nextJob(
-                    each.store(), version, each.times(), stretchBytes(each.length()));
+            each.rows().nextJob(each.store(), version, each.times(), stretchBytes(each.length()));
         if (job.isPresent()) {
           return job;
         }

@@ -1,6 +1,5 @@
 package dev.dunlin.segment;
 
-import java.util.function.ObjLongConsumer;
 import static dev.dunlin.core.Invariants.check;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -344,7 +344,9 @@ public final class LsmTree {
 
   /** Gives the rows that a store has been given after a version, each with its epoch. */
   void forEachLater(long store, long version, ObjLongConsumer<Batch> out) {
-    memtablesByStore.getOrDefault(store, List.of()).forEach(one -> one.forEachLater(version, cache, out));
+    memtablesByStore
+        .getOrDefault(store, List.of())
+        .forEach(one -> one.forEachLater(version, cache, out));
   }
 
   Sources latestSources(long store, Layout layout) {

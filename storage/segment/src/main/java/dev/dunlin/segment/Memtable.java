@@ -1,12 +1,12 @@
 package dev.dunlin.segment;
 
 import static dev.dunlin.core.Invariants.check;
-import static java.util.Objects.requireNonNull;
-import java.util.function.ObjLongConsumer;
+
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.RowBytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,22 +1,21 @@
 package dev.dunlin.segment;
 
-import java.util.function.BooleanSupplier;
 import dev.dunlin.core.Batch;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan that goes a step at a time, in the order of {@link Positions}. It holds only a position,
  * so it may rest between steps for as long as its version can be read.
  */
 public final class RowCursor {
-  private static final BooleanSupplier NOTHING = () -> false;
-
   private final Supplier<Sources> sources;
   private final int stepRows;
   private final UnaryOperator<Batch> select;
-  private BooleanSupplier preparation = NOTHING;
+  private @Nullable BooleanSupplier preparation;
   private long from;
   private long left;
 
@@ -45,10 +44,10 @@ public final class RowCursor {
     if (left == 0) {
       return false;
     }
-    if (preparation.getAsBoolean()) {
+    if (preparation != null && preparation.getAsBoolean()) {
       return true;
     }
-    preparation = NOTHING;
+    preparation = null;
     Sources now = sources.get();
     long to = from + Math.min(left, now.stepEnd(from, stepRows) - from);
     Batch rows = now.gather(from, to).toBatch(from, to);

@@ -414,8 +414,8 @@ final class Run {
   }
 
   /**
-   * Lets the disk run ahead of a scan or a merge. A step of those may read its first block again.
-   * A lookup starts a new stream, so it fetches nothing more.
+   * Lets the disk run ahead of a scan or a merge. A step of those may read its first block again. A
+   * lookup starts a new stream, so it fetches nothing more.
    */
   private void fetchAhead(int fromBlock, long from, int toBlock, long to) {
     if (fromBlock > streamEndBlock || fromBlock < streamEndBlock - 1) {

@@ -125,11 +125,11 @@ public final class Snapshot {
 
   private RowCursor cursor(Arc arc, int stepRows) {
     return new RowCursor(
-        this::sources,
-        stepRows,
-        Positions.first(arc.from()),
-        Math.clamp(arc.to() - arc.from(), 0, Arc.TURN) * Positions.KEY_SPAN,
-        UnaryOperator.identity())
+            this::sources,
+            stepRows,
+            Positions.first(arc.from()),
+            Math.clamp(arc.to() - arc.from(), 0, Arc.TURN) * Positions.KEY_SPAN,
+            UnaryOperator.identity())
         .after(() -> isExpiring && rows.readExpiring(version, times));
   }
 

@@ -149,13 +149,12 @@ public final class StoreHorizon {
       return;
     }
     boolean hasMoved = !at(lastCut).covers(cutoff);
-    stores.forEach(
-        (store, own) -> {
-          if ((hasMoved || !own.isRecorded) && tree.hasRows(store)) {
-            own.isRecorded = true;
-            var _ = record(store, own, cut, cutoff);
-          }
-        });
+    stores.forEach((store, own) -> {
+      if ((hasMoved || !own.isRecorded) && tree.hasRows(store)) {
+        own.isRecorded = true;
+        var _ = record(store, own, cut, cutoff);
+      }
+    });
   }
 
   /** Returns false if the store lacks the cutoff's column. */

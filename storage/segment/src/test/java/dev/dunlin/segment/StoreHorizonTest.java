@@ -1,7 +1,5 @@
 package dev.dunlin.segment;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Arc;
@@ -16,8 +14,10 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -139,7 +139,7 @@ class StoreHorizonTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stepsThatNobodyHasReadAheadForReadALongRunOnlyOnce(boolean areExpected) {
-    int steps = 20;
+    long steps = 20;
     SegmentSettings settings = new SegmentSettings(64, 512, 256);
     Random random = new Random(1);
     BatchBuilder rows = new BatchBuilder(TYPES, 0);
@@ -148,11 +148,10 @@ class StoreHorizonTest {
         Segment.inMemory(List.of(EncodedRun.of(1, open(1).layout(), rows.build(), settings)));
     long[] readBytes = {0};
     segments.add(
-        saved.withBytes(
-            (offset, length) -> {
-              readBytes[0] += length;
-              return saved.bytes().read(offset, length);
-            }));
+        saved.withBytes((offset, length) -> {
+          readBytes[0] += length;
+          return saved.bytes().read(offset, length);
+        }));
     tree = new LsmTree(_ -> true, settings);
     tree.startFrom(manifest(1));
     horizon = tree.newHorizon();

@@ -94,7 +94,7 @@ class LargeHistoryTest {
     assertThat(slow.database().status().version() - before).isLessThan(30);
     assertThat(slow.count("SELECT * FROM few")).isEqualTo(20);
 
-    List<Runnable> waiting = slow.console.holdQueries(slow.console.cluster.processes().getLast());
+    List<Runnable> waiting = slow.console.cluster.processes().getLast().holdSpareTime();
     CompletableFuture<?> others = slow.startView("others", "SELECT id FROM pay WHERE amount < 30");
     assertThat(slow.console.scheduler.runUntil(others::isDone, 600 * Payments.SECOND)).isTrue();
     assertThat(others).isCompleted();

@@ -1,10 +1,8 @@
 package dev.dunlin.engine.machine.shard;
 
 import dev.dunlin.core.RelationId;
-import dev.dunlin.core.meter.MeterHost;
 import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Scan;
-import dev.dunlin.segment.DamagedSegmentError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -15,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class BuildPreparation {
   /** The slices of all tables may take this part of what the shard may hold of recent rows. */
   private static final int ROOM_PART = 4;
-
-  /** Among the background's tasks, it lets short queries pass, and passes long ones. */
-  private static final long TURNS_HAD = 16;
 
   private final Tables tables;
   private final Turns turns;
@@ -94,15 +89,12 @@ final class BuildPreparation {
   }
 
   private void start(Supplier<Runnable> job) {
-    MeterHost.current()
-        .runInBackground(
-            TURNS_HAD,
-            () -> {
-              Runnable result = DamagedSegmentError.deferring(job);
-              turns.submit(() -> {
-                result.run();
-                advance();
-              });
-            });
+    turns.inSpareTime(() -> {
+      Runnable result = job.get();
+      return () -> {
+        result.run();
+        advance();
+      };
+    });
   }
 }

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Lets the steps of a horizon grow while rows are overdue, for as long as their epochs take little
- * more time than the others, and their rows little memory. It only advises {@link HorizonPace}.
+ * Lets the steps of a horizon grow while rows are overdue, for as long as they keep to the {@link
+ * StepBudget}, and their rows take little memory. It only advises {@link HorizonPace}.
  */
 final class DrainPace {
   private static final double FACTOR_MAX = 16;
@@ -20,7 +20,7 @@ final class DrainPace {
 
   private final Deque<Closed> unfinished = new ArrayDeque<>();
   private double lastClosedMillis;
-  private double ordinaryMillis;
+  private final StepBudget budget = new StepBudget();
   private double ordinaryOpenMillis;
   private double factor = 1;
   private boolean hasBacklog;
@@ -58,12 +58,12 @@ final class DrainPace {
     Closed epoch = unfinished.removeFirst();
     double millis = (double) nowNanos / 1e6 - epoch.atMillis();
     if (!epoch.hasStep()) {
-      ordinaryMillis = (ordinaryMillis + millis) / 2;
+      budget.noteOrdinary(millis, factor > 1);
       ordinaryOpenMillis = epoch.openMillis();
     } else if (hasBacklog) {
       double cost =
           Math.max(
-              (millis - ordinaryMillis) / StepAllowance.millis(ordinaryOpenMillis, ordinaryMillis),
+              budget.extraMillis(millis) / budget.allowedMillis(ordinaryOpenMillis),
               (double) (handledBytes - epoch.handledBytes()) * PASS_PART / (double) passBytesMax);
       double growth = !mayGrow ? 1 / GROWTH : cost * GROWTH <= 1 ? GROWTH : 1;
       factor = Math.clamp(factor * (cost > 1 ? 0.5 : growth), 1, FACTOR_MAX);

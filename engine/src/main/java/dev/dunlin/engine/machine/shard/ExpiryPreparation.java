@@ -52,8 +52,8 @@ final class ExpiryPreparation {
       readAhead.review(
           finished,
           expectations -> {
-            tables.expectExpiry(next, expectations);
             flow.expectExpiry(reviewed.forViews(), next, expectations);
+            tables.expectExpiry(next, expectations);
           });
     }
     tables.drainPace.setMayGrow(readAhead.hasRoomForLongerSteps());

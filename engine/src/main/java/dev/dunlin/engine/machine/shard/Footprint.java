@@ -30,7 +30,7 @@ public final class Footprint {
   private volatile long stateBytes;
   private volatile long recentBytes;
   private long handledBytes;
-  private long inputBytes;
+  private final AtomicLong inputBytes = new AtomicLong();
 
   /** Bytes by epoch. */
   private static final class Tally {
@@ -86,8 +86,8 @@ public final class Footprint {
   }
 
   /** The part of those that are changes of its tables. */
-  long inputBytes() {
-    return inputBytes;
+  public long inputBytes() {
+    return inputBytes.get();
   }
 
   void addSent(Batch rows) {
@@ -115,7 +115,7 @@ public final class Footprint {
   void addChanges(Batch rows) {
     newInputRows.addAndGet(rows.size());
     long bytes = RowBytes.onHeap(rows);
-    inputBytes += bytes;
+    inputBytes.addAndGet(bytes);
     add(bytes);
   }
 

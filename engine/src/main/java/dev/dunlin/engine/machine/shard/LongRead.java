@@ -213,11 +213,6 @@ final class LongRead {
     return Math.max(0, sliceCount - 1);
   }
 
-  /** Whether it has scanned for a while, and holds up nothing by waiting. */
-  boolean isLongScan() {
-    return sliceCount > 4 * BACKGROUND_SLICES_MAX && isDetached();
-  }
-
   boolean isSmall() {
     return meter.isSmall();
   }

@@ -22,12 +22,6 @@ final class LongReads {
   /** Past this many, a new read waits for a turn, so that a burst of them holds up no write. */
   private static final int STARTED_AT_ONCE_MAX = 4;
 
-  /** A shard with work left on so many ended epochs is late, and its long scans wait. */
-  private static final int LATE_EPOCHS = 2;
-
-  /** They still get a turn for so many epochs, so they end under any load. */
-  private static final int EPOCHS_PER_LATE_TURN = 8;
-
   private final ShardId shard;
   private final Turns turns;
   private final BiConsumer<NodeId, Message.Reply> reply;
@@ -41,9 +35,6 @@ final class LongReads {
   private boolean isTurnOfUnstarted;
   private int nextPlace;
   private boolean isScanQueued;
-  private boolean isLate;
-  private long flowed;
-  private long nextLateTurn;
 
   LongReads(ShardId shard, Turns turns, BiConsumer<NodeId, Message.Reply> reply) {
     this.shard = shard;
@@ -85,25 +76,6 @@ final class LongReads {
       }
     }
     queueScan();
-  }
-
-  /**
-   * The worker has done a slice of its epochs. The background has a thread of its own, which would
-   * otherwise take half of a core that is too small for both, and get writes refused.
-   *
-   * @param hasWork false if the shard only waits for others, which is no reason to hold back
-   */
-  void advanced(long ended, long flowed, boolean hasWork) {
-    boolean wereHeld = holdsLongScans();
-    this.flowed = flowed;
-    isLate = hasWork && ended - flowed >= LATE_EPOCHS;
-    if (wereHeld && !holdsLongScans()) {
-      queueScan();
-    }
-  }
-
-  private boolean holdsLongScans() {
-    return isLate && flowed < nextLateTurn;
   }
 
   /** Stops some reads, with no reply. */
@@ -250,11 +222,7 @@ final class LongReads {
       if (!read.isAway
           && !unstarted.contains(read)
           && read.partsTaken == read.partsSent
-          && (nextPlace == 0 || !isCrowded || read.isSmall())
-          && !(read.isLongScan() && holdsLongScans())) {
-        if (read.isLongScan()) {
-          nextLateTurn = flowed + EPOCHS_PER_LATE_TURN;
-        }
+          && (nextPlace == 0 || !isCrowded || read.isSmall())) {
         scan(read, false);
         queueScan();
         return true;

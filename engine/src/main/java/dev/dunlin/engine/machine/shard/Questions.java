@@ -56,11 +56,6 @@ final class Questions {
     finishedRules = epochCatalog;
   }
 
-  /** See {@link LongReads#advanced}. */
-  void advanced(long ended, long flowed, boolean hasWork) {
-    reads.advanced(ended, flowed, hasWork);
-  }
-
   /** Returns the version before which it has let go. Long reads and catch-ups hold that back. */
   long forgetBefore(long horizon) {
     long version = catchUps.oldestKept(horizon);

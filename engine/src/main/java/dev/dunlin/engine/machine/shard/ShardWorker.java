@@ -178,7 +178,9 @@ public final class ShardWorker {
             settings,
             new LiveWork(),
             cut -> eventLoop.cut(shard.id(), cut));
-    expiryPreparation = new ExpiryPreparation(tables, flow, state.expiryReadAhead(), chores);
+    expiryPreparation =
+        new ExpiryPreparation(
+            tables, flow, state.expiryReadAhead(), (_, job) -> turns.inSpareTime(job));
     footprint = new Footprint(() -> caches.settle(tables.bytes()));
     history = new ChangeHistory(shard.id(), state);
     outputs = new Outputs(history);
@@ -440,7 +442,6 @@ public final class ShardWorker {
       if (switches.advance(sender::exchange) || flows) {
         queueAdvance();
       }
-      questions.advanced(openEpoch - 1, flowed, flows);
       questions.answerWaiting();
       chores.queue();
       footprint.weighIfPast(caches.shareBytes() / 4);
@@ -616,6 +617,11 @@ public final class ShardWorker {
         RelationId table, long epoch, Arc arc, ScanDemand demand, Consumer<Batch> rows) {
       tables.scan(table, epoch - 1, rulesOf(epoch).catalog(), arc, demand, rows);
       buildPreparation.handedOut(table, epoch);
+    }
+
+    @Override
+    public void willReadExpired(RelationId table) {
+      tables.willReadExpired(table);
     }
 
     @Override

@@ -262,6 +262,11 @@ final class Table {
     return rows.expiredIn(epoch);
   }
 
+  /** A view wants the rows of the next step, even if none has wanted those of the last ones. */
+  void willReadExpired() {
+    unreadSteps = 0;
+  }
+
   /** Names the rows that a step to a time would pass, unless nobody seems to want those. */
   void expectExpiry(long to, ExpiryReadAhead.Expectations expectations) {
     if (sweep != null && unreadSteps <= UNREAD_STEPS_MAX) {

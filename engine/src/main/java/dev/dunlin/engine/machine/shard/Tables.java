@@ -415,6 +415,10 @@ final class Tables {
         (id, to) -> requireNonNull(tables.get(id)).expectExpiry(to.micros(), expectations));
   }
 
+  void willReadExpired(RelationId id) {
+    Optional.ofNullable(tables.get(id)).ifPresent(Table::willReadExpired);
+  }
+
   /** The stored rows that a table's horizon has passed in an unfinished epoch. */
   LongRead.Slices expiredIn(RelationId id, long epoch) {
     Table table = tables.get(id);

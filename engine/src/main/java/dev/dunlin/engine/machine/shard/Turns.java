@@ -54,6 +54,11 @@ final class Turns {
     worker.putAside(() -> submit(job.get()));
   }
 
+  /** The same for long work that can wait for the node's spare time. */
+  void inSpareTime(Supplier<Runnable> job) {
+    worker.inSpareTime(() -> submit(DamagedSegmentError.deferring(job)));
+  }
+
   /** Call in a turn. */
   void tellEventLoop(Runnable result) {
     forEventLoop.add(result);

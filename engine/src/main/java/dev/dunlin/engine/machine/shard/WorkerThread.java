@@ -18,6 +18,7 @@ public final class WorkerThread implements Executor {
 
   private final Executor thread;
   private final Executor helpers;
+  private final Executor spareTime;
   private final Queue<Runnable> express = new ConcurrentLinkedQueue<>();
 
   // The thread's own.
@@ -26,8 +27,9 @@ public final class WorkerThread implements Executor {
   private boolean turnQueued;
   private int slicesSincePause;
 
-  /** {@code helpers} run the long chores that need no shard's state, in any order. */
-  public WorkerThread(Executor thread, Executor helpers) {
+  /** The other two run the long chores that need no shard's state, in any order. */
+  public WorkerThread(Executor thread, Executor helpers, Executor spareTime) {
+    this.spareTime = spareTime;
     this.thread = thread;
     this.helpers = helpers;
   }
@@ -67,6 +69,11 @@ public final class WorkerThread implements Executor {
   /** Runs a job on another thread, so that nothing on this one waits behind it. */
   void putAside(Runnable job) {
     helpers.execute(job);
+  }
+
+  /** The same for a job that can wait until the node has time to spare. */
+  void inSpareTime(Runnable job) {
+    spareTime.execute(job);
   }
 
   private void queueTurn() {

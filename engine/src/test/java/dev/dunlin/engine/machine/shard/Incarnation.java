@@ -78,7 +78,7 @@ final class Incarnation implements ShardWorker.EventLoop {
     worker =
         new ShardWorker(
             script.ring.roster().shards().get(index),
-            new WorkerThread(workerTasks::add, workerTasks::add),
+            new WorkerThread(workerTasks::add, workerTasks::add, workerTasks::add),
             new CacheBudget(() -> index % 2 == 0 ? 1 : Long.MAX_VALUE / 2),
             SegmentSettings.TINY,
             eventLoopTasks::add,

@@ -17,7 +17,7 @@ class LateCopyTest {
   private final ShardWorker worker =
       new ShardWorker(
           ring.roster().shards().getFirst(),
-          new WorkerThread(tasks::add, tasks::add),
+          new WorkerThread(tasks::add, tasks::add, tasks::add),
           new CacheBudget(() -> 0),
           SegmentSettings.TINY,
           _ -> {},

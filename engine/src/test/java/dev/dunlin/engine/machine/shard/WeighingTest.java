@@ -92,7 +92,7 @@ class WeighingTest {
     ShardWorker worker =
         new ShardWorker(
             shard,
-            new WorkerThread(idle, idle),
+            new WorkerThread(idle, idle, idle),
             new CacheBudget(() -> 0),
             SegmentSettings.TINY,
             idle,

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class WorkerThreadTest {
   private final Queue<Runnable> queue = new ArrayDeque<>();
-  private final WorkerThread thread = new WorkerThread(queue::add, queue::add);
+  private final WorkerThread thread = new WorkerThread(queue::add, queue::add, queue::add);
   private final List<String> done = new ArrayList<>();
 
   @Test

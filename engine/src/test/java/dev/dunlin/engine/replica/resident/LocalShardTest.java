@@ -42,7 +42,7 @@ class LocalShardTest {
     ShardWorker worker =
         new ShardWorker(
             shard,
-            new WorkerThread(idle, idle),
+            new WorkerThread(idle, idle, idle),
             new CacheBudget(() -> 0),
             SegmentSettings.TINY,
             idle,

@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -203,6 +204,7 @@ public final class NodeProcess {
   private long workerLagMicros;
   private long workerTaskMicros;
   private long workerReadBytes;
+  private Optional<Executor> spareTime = Optional.empty();
   private MeterHost meters =
       new MeterHost(MeterHost.current().statementMemory()) {
         @Override
@@ -250,6 +252,8 @@ public final class NodeProcess {
             task -> after(layout.task().draw(random), task),
             workers,
             task -> after(layout.task().draw(random), task),
+            task ->
+                spareTime.orElse(later -> after(layout.task().draw(random), later)).execute(task),
             task -> after(layout.task().draw(random), task),
             this::offload,
             new Wires(),
@@ -450,6 +454,13 @@ public final class NodeProcess {
             return 1_000 * (scheduler.nowMicros() + cpu.taskMicros());
           }
         };
+  }
+
+  /** From now on it has no time to spare, and such work waits in the result. */
+  public List<Runnable> holdSpareTime() {
+    List<Runnable> waiting = new ArrayList<>();
+    spareTime = Optional.of(waiting::add);
+    return waiting;
   }
 
   /** From now on its meters are these. */
