@@ -1,7 +1,5 @@
 package dev.dunlin.dataflow.prefilter;
 
-import static java.util.Objects.requireNonNull;
-
 import com.carrotsearch.hppc.IntArrayList;
 import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
@@ -34,7 +32,7 @@ final class PrefilterCells {
   /** Fewer deletions are not worth a new cache. */
   private static final int STALE_DELETIONS_MIN = 64;
 
-  // The numbers of a cell. Its tallies come last.
+  // The numbers of a cell. Its tallies come last, and its counters take their place.
   private static final int ROW_COUNT = 0;
   private static final int CHAIN = 1;
   private static final int TALLIES = 2;
@@ -42,11 +40,19 @@ final class PrefilterCells {
   /** In a cell's chain, while a change is added: one of its groups may be at its bound. */
   private static final long MAY_REACH = Long.MIN_VALUE;
 
-  /** In a cell's chain: it has counters, which are its only object. */
+  /** In a cell's chain: it has counters. */
   private static final long IS_COUNTED = 1L << 62;
 
   /** In a cell's chain, while a change is added: its rows need not be counted. */
   private static final long WAS_LARGE = 1L << 61;
+
+  /** In a cell's chain, while rows are added: it has outgrown its tallies. */
+  private static final long IS_OUTGROWN = 1L << 60;
+
+  /** In a cell's chain, while a change is added: its rows will be read. */
+  private static final long NEEDS_ROWS = 1L << 59;
+
+  private static final long LENGTH_MASK = NEEDS_ROWS - 1;
 
   private final Bounds bounds;
 
@@ -54,7 +60,11 @@ final class PrefilterCells {
   private final int numberCount;
   private final Tallies tallies;
   private final RowPool pool;
+  private final GroupCounters counters;
   private final Releases releases;
+
+  /** Among the rows that are being added, those with which their cells outgrew their tallies. */
+  private final IntArrayList outgrownRows = new IntArrayList();
 
   /** The cache has every stored cell whose key hashes onto this arc, which starts at 0. */
   private Arc complete;
@@ -75,15 +85,16 @@ final class PrefilterCells {
   PrefilterCells(Bounds bounds, boolean isComplete) {
     this.bounds = bounds;
     complete = isComplete ? Arc.WHOLE : Arc.EMPTY;
-    numberCount = TALLIES + Tallies.numberCount(bounds);
-    table = new KeyTable(bounds.types.subList(0, bounds.keyCount), numberCount, 1);
+    numberCount = TALLIES + Math.max(Tallies.numberCount(bounds), GroupCounters.NUMBERS);
+    table = new KeyTable(bounds.types.subList(0, bounds.keyCount), numberCount, 0);
     tallies = new Tallies(bounds, TALLIES);
     pool = new RowPool(bounds, tallies);
-    releases = new Releases(bounds, pool);
+    counters = new GroupCounters(bounds, pool, table, TALLIES);
+    releases = new Releases(bounds, pool, counters);
   }
 
   long bytes() {
-    return table.bytes() + pool.bytes();
+    return table.bytes() + pool.bytes() + counters.bytes();
   }
 
   boolean isEmpty() {
@@ -187,10 +198,9 @@ final class PrefilterCells {
           setFlag(cell, WAS_LARGE);
         }
       }
-      if (push(cell, firstNew + row, windows.values()[row]) && out != null) {
-        setFlag(cell, MAY_REACH);
-      }
+      push(cell, firstNew, row, windows, out != null);
     }
+    startCounting(cells, windows, out != null);
     IntArrayList staleRows = new IntArrayList(0);
     for (int at = 0; at < firstRows.size(); at++) {
       if (at % WARM_CELLS == 0) {
@@ -204,11 +214,11 @@ final class PrefilterCells {
         if (out != null) {
           releaseChange(cell, window, firstNew, wasLarge[row]);
         }
-        table.setNumber(cell, CHAIN, 0);
-        table.setObject(cell, 0, null);
+        dropChain(cell);
       } else if (mayReach(cell)) {
-        table.setNumber(cell, CHAIN, table.number(cell, CHAIN) & ~MAY_REACH);
-        releases.review(cell, window, head(cell), firstNew, countersOf(cell));
+        clearFlags(cell, MAY_REACH | NEEDS_ROWS);
+        counters.select(cell, window);
+        releases.review(cell, window, head(cell), firstNew);
       }
       if (!isLarge
           && (wasLarge[row] || chainLength(cell) > (long) CHAIN_CELLS_MAX * bounds.smallRowsMax)) {
@@ -234,7 +244,7 @@ final class PrefilterCells {
     int count = 0;
     for (int at = from; at < Math.min(firstRows.size(), from + WARM_CELLS); at++) {
       int cell = cells[firstRows.get(at)];
-      if (mayReach(cell) && !has(cell, WAS_LARGE) && countersOf(cell).takeUnsure()) {
+      if (has(cell, NEEDS_ROWS)) {
         heads[count++] = head(cell);
       }
     }
@@ -258,10 +268,10 @@ final class PrefilterCells {
       return;
     }
     for (int cell : cells) {
+      dropChain(cell);
       for (int number = 0; number < numberCount; number++) {
         table.setNumber(cell, number, 0);
       }
-      table.setObject(cell, 0, null);
     }
     stores.get(0, table.keys(cells), cells.length, this::pushAll);
   }
@@ -276,52 +286,83 @@ final class PrefilterCells {
       if (isLarge(cells[row], windows, row)) {
         setFlag(cells[row], WAS_LARGE);
       }
-      push(cells[row], first + row, windows.values()[row]);
+      push(cells[row], first, row, windows, false);
     }
+    startCounting(cells, windows, false);
   }
 
-  /** Says whether one of the row's groups may be at its bound, with or without it. */
-  private boolean push(int cell, int row, long window) {
+  /** Adds a batch's row, which the pool has after {@code first}. */
+  private void push(int cell, int first, int row, LongColumn windows, boolean isReviewed) {
+    int pooled = first + row;
     int head = head(cell);
-    pool.link(row, head);
-    table.addNumber(cell, CHAIN, (1L << Integer.SIZE) + (row - head));
-    table.addNumber(cell, ROW_COUNT, pool.weight(row));
-    if (has(cell, WAS_LARGE)) {
-      return false;
+    pool.link(pooled, head);
+    long flags = table.addNumber(cell, CHAIN, (1L << Integer.SIZE) + (pooled - head));
+    table.addNumber(cell, ROW_COUNT, pool.weight(pooled));
+    if ((flags & (WAS_LARGE | IS_OUTGROWN)) != 0) {
+      return;
     }
-    if (has(cell, IS_COUNTED)) {
-      GroupCounters counters = countersOf(cell);
-      long bytes = counters.bytes();
-      boolean mayReach = counters.add(bounds, pool, row);
-      table.noteBytes(counters.bytes() - bytes);
-      return mayReach;
+    if ((flags & IS_COUNTED) != 0) {
+      counters.select(cell, windows.values()[row]);
+      count(cell, pooled, isReviewed);
+    } else if (tallies.add(table, cell, head == RowPool.NONE, pool, pooled)) {
+      setFlag(cell, IS_OUTGROWN);
+      outgrownRows.add(row);
     }
-    return tallies.add(table, cell, head == RowPool.NONE, pool, row)
-        && startCounting(cell, row, window);
   }
 
-  private boolean startCounting(int cell, int head, long window) {
-    // The newest row has just brought an unusual value, if distinct values count.
-    GroupCounters counters = new GroupCounters(window, pool.last(head));
-    boolean mayReach = false;
-    for (int row = head; row != RowPool.NONE; row = pool.next(row)) {
-      mayReach |= counters.add(bounds, pool, row);
+  /** Counts a row of the selected cell. */
+  private void count(int cell, int row, boolean isReviewed) {
+    int worst = counters.add(row);
+    if (worst != GroupCounters.BELOW_BOUNDS && isReviewed) {
+      setFlag(cell, worst == GroupCounters.NEEDS_ROWS ? MAY_REACH | NEEDS_ROWS : MAY_REACH);
     }
-    table.setObject(cell, 0, counters);
+  }
+
+  /** Gives counters to the outgrown cells, many at a time, so that their cache misses overlap. */
+  private void startCounting(int[] cells, LongColumn windows, boolean isReviewed) {
+    for (int from = 0; from < outgrownRows.size(); from += WARM_CELLS) {
+      int to = Math.min(outgrownRows.size(), from + WARM_CELLS);
+      for (int at = from; at < to; at++) {
+        heads[at - from] = head(cells[outgrownRows.get(at)]);
+      }
+      pool.warm(heads, to - from);
+      for (int at = from; at < to; at++) {
+        int row = outgrownRows.get(at);
+        clearFlags(cells[row], IS_OUTGROWN);
+        if (!isLarge(cells[row], windows, row)) {
+          startCounting(cells[row], windows.values()[row], isReviewed);
+        }
+      }
+    }
+    outgrownRows.clear();
+  }
+
+  private void startCounting(int cell, long window, boolean isReviewed) {
+    // A newer row has just brought an unusual value, if distinct values count.
+    counters.create(cell, window, pool.last(head(cell)));
     setFlag(cell, IS_COUNTED);
-    return mayReach;
+    for (int row = head(cell); row != RowPool.NONE; row = pool.next(row)) {
+      count(cell, row, isReviewed);
+    }
+  }
+
+  private void dropChain(int cell) {
+    if (has(cell, IS_COUNTED)) {
+      counters.release(cell);
+    }
+    table.setNumber(cell, CHAIN, 0);
   }
 
   private void warmCounters(int[] cells, int from) {
+    // The cells come first, since a mispredicted test would hold up the reads after it.
+    int count = 0;
     for (int row = from; row < Math.min(cells.length, from + WARM_CELLS); row++) {
-      if (has(cells[row], IS_COUNTED)) {
-        warmed += countersOf(cells[row]).touch();
-      }
+      heads[count] = cells[row];
+      count += Long.bitCount(table.number(cells[row], CHAIN) & IS_COUNTED);
     }
-  }
-
-  private GroupCounters countersOf(int cell) {
-    return (GroupCounters) requireNonNull(table.object(cell, 0));
+    for (int at = 0; at < count; at++) {
+      warmed += counters.touch(heads[at]);
+    }
   }
 
   private boolean has(int cell, long flag) {
@@ -332,13 +373,17 @@ final class PrefilterCells {
     table.setNumber(cell, CHAIN, table.number(cell, CHAIN) | flag);
   }
 
+  private void clearFlags(int cell, long flags) {
+    table.setNumber(cell, CHAIN, table.number(cell, CHAIN) & ~flags);
+  }
+
   /** The newest row of a cell's chain. The low half of the number has it plus one. */
   private int head(int cell) {
     return (int) table.number(cell, CHAIN) - 1;
   }
 
   private long chainLength(int cell) {
-    return (table.number(cell, CHAIN) & (WAS_LARGE - 1)) >>> Integer.SIZE;
+    return (table.number(cell, CHAIN) & LENGTH_MASK) >>> Integer.SIZE;
   }
 
   /** A time that is NULL or an error has no place among the members' windows. */

@@ -17,6 +17,7 @@ final class Releases {
 
   private final Bounds bounds;
   private final RowPool pool;
+  private final GroupCounters counters;
 
   // The rows that have been released.
   private final IntArrayList cells = new IntArrayList();
@@ -48,9 +49,10 @@ final class Releases {
     BECOMES_SMALL
   }
 
-  Releases(Bounds bounds, RowPool pool) {
+  Releases(Bounds bounds, RowPool pool, GroupCounters counters) {
     this.bounds = bounds;
     this.pool = pool;
+    this.counters = counters;
   }
 
   /** Gives a row to each member that takes it, and says how many those are. */
@@ -66,8 +68,9 @@ final class Releases {
 
   /**
    * For a cell that stays small, whose rows from {@code firstNew} on are new and have been counted.
+   * Its counters are selected.
    */
-  void review(int cell, long window, int head, int firstNew, GroupCounters counters) {
+  void review(int cell, long window, int head, int firstNew) {
     length = 0;
     int unread = readChain(head, firstNew);
     int newCount = length;
@@ -75,7 +78,7 @@ final class Releases {
       for (int word = 0; word < bounds.maskWords; word++) {
         for (long bits = masks[trigger * bounds.maskWords + word]; bits != 0; bits &= bits - 1) {
           int member = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-          int number = counters.groupOf(bounds, member, times[trigger]);
+          int number = counters.groupOf(member, times[trigger]);
           int progress = counters.get(number);
           if (progress == GroupCounters.REACHED) {
             release(cell, chain[trigger], member, 1);
@@ -86,7 +89,7 @@ final class Releases {
                 number,
                 reviewGroup(cell, member, newCount, Change.STAYS_SMALL)
                     ? GroupCounters.REACHED
-                    : exactProgress(member, counters.usualRow));
+                    : exactProgress(member, counters.usualRow()));
           }
         }
       }
