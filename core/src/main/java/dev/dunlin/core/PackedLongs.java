@@ -48,11 +48,19 @@ public final class PackedLongs {
     long bit = firstBit + (long) from * width;
     // All but the last few can be read as whole words, with no look at where the array ends.
     int safe = Math.clamp(((long) Byte.SIZE * (bytes.length - Long.BYTES) - bit) / width, 0, count);
-    for (int i = 0; i < safe; i++, bit += width) {
+    int i = 0;
+    for (; 4 * width <= WireWriter.PACKED_BITS_MAX && i + 4 <= safe; i += 4, bit += 4L * width) {
+      long word = (long) WireWriter.LONGS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+      into[at + i] = least + (word & mask) * step;
+      into[at + i + 1] = least + (word >>> width & mask) * step;
+      into[at + i + 2] = least + (word >>> (2 * width) & mask) * step;
+      into[at + i + 3] = least + (word >>> (3 * width) & mask) * step;
+    }
+    for (; i < safe; i++, bit += width) {
       long word = (long) WireWriter.LONGS.get(bytes, (int) (bit >>> 3));
       into[at + i] = least + ((word >>> (bit & 7)) & mask) * step;
     }
-    for (int i = safe; i < count; i++) {
+    for (; i < count; i++) {
       into[at + i] = get(from + i);
     }
   }

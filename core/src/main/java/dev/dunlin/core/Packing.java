@@ -16,11 +16,17 @@ record Packing(long least, long step, int width, long inverse) {
       least = Math.min(least, values[i]);
       most = Math.max(most, values[i]);
     }
+    return of(values, from, count, least, most);
+  }
+
+  /** The same, for a caller that knows the least and the greatest of them. */
+  static Packing of(long[] values, int from, int count, long least, long most) {
     if (least == most) {
       return new Packing(least, 1, 0, 1);
     }
-    long step = most - least > 0 ? commonStep(values, from, end, least, most - least) : 1;
-    int width = Long.SIZE - Long.numberOfLeadingZeros((most - least) / step);
+    long range = most - least;
+    long step = range > 0 ? commonStep(values, from, from + count, least, range) : 1;
+    int width = Long.SIZE - Long.numberOfLeadingZeros(step == 1 ? range : range / step);
     return new Packing(
         least,
         step,
@@ -32,17 +38,24 @@ record Packing(long least, long step, int width, long inverse) {
   private static long commonStep(long[] values, int from, int end, long least, long range) {
     long step = range;
     for (int i = from; i < end && step > 1; ) {
-      long rest = (values[i] - least) % step;
-      if (rest == 0) {
-        i = skipMultiples(values, i + 1, end, least, step);
+      long divisor = commonDivisor(step, values[i++] - least);
+      if (divisor == step) {
+        i = skipMultiples(values, i, end, least, step);
       }
-      while (rest != 0) {
-        long next = step % rest;
-        step = rest;
-        rest = next;
-      }
+      step = divisor;
     }
     return step;
+  }
+
+  /** By Stein's method, which has no division. The first number is above 0. */
+  private static long commonDivisor(long one, long other) {
+    long odd = one >>> Long.numberOfTrailingZeros(one);
+    for (long rest = other; rest != 0 && odd > 1; ) {
+      long next = rest >>> Long.numberOfTrailingZeros(rest);
+      rest = Math.abs(next - odd);
+      odd = Math.min(odd, next);
+    }
+    return odd << Long.numberOfTrailingZeros(one | other);
   }
 
   /**

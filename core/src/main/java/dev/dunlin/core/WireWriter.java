@@ -28,6 +28,9 @@ public final class WireWriter {
   /** A packed number of more bits than this could span nine bytes, so it takes all 64. */
   static final int PACKED_BITS_MAX = 56;
 
+  /** Four packed numbers of up to this many bits fit a long. */
+  private static final int NARROW_BITS_MAX = Long.SIZE / 4;
+
   private static final int SCRATCH_NUMBERS_MAX = 32 << 10;
   private static final long[] NO_NUMBERS = {};
   private static final char[] NO_ZEROS = {};
@@ -199,6 +202,11 @@ public final class WireWriter {
     return count == 0 ? this : writePacked(values, from, count, Packing.of(values, from, count));
   }
 
+  /** The same for at least one value, of which the least and the greatest are known. */
+  public WireWriter writePacked(long[] values, int from, int count, long least, long most) {
+    return writePacked(values, from, count, Packing.of(values, from, count, least, most));
+  }
+
   /** The same for at least one value, with a packing that fits them all. */
   WireWriter writePacked(long[] values, int from, int count, Packing packing) {
     int end = from + count;
@@ -215,9 +223,19 @@ public final class WireWriter {
     long inverse = packing.inverse();
     byte[] into = bytes;
     int at = size;
+    int i = from;
+    // Eight numbers end on a whole byte, so narrow ones need nothing from the round before.
+    for (; width <= NARROW_BITS_MAX && i + Byte.SIZE <= end; i += Byte.SIZE, at += width) {
+      // Multiplication distributes over the shifts and sums, so one division serves four.
+      long first = joinFour(values, i, least, shift, width) * inverse;
+      long second = joinFour(values, i + 4, least, shift, width) * inverse;
+      // In two shifts, because one of 64 bits would be none.
+      LONGS.set(into, at, first | second << (2 * width) << (2 * width));
+      LONGS.set(into, at + Long.BYTES, second >>> (Long.SIZE - 4 * width));
+    }
     long pending = 0;
     int pendingBits = 0;
-    for (int i = from; i < end; i++) {
+    for (; i < end; i++) {
       long steps = ((values[i] - least) >>> shift) * inverse;
       pending |= steps << pendingBits;
       pendingBits += width;
@@ -225,13 +243,19 @@ public final class WireWriter {
         LONGS.set(into, at, pending);
         at += Long.BYTES;
         pendingBits -= Long.SIZE;
-        // In two shifts, because one of 64 bits would be none.
         pending = steps >>> 1 >>> (width - pendingBits - 1);
       }
     }
     LONGS.set(into, at, pending);
     size = at + Math.ceilDiv(pendingBits, Byte.SIZE);
     return this;
+  }
+
+  private static long joinFour(long[] values, int from, long least, int shift, int width) {
+    long low = ((values[from] - least) >>> shift) + ((values[from + 1] - least) >>> shift << width);
+    long high =
+        ((values[from + 2] - least) >>> shift) + ((values[from + 3] - least) >>> shift << width);
+    return low + (high << (2 * width));
   }
 
   private void makeRoom(int more) {

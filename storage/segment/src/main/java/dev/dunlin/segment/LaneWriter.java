@@ -69,7 +69,7 @@ final class LaneWriter {
     if (paysToSkipRepeats(cells, at, count, most - least)) {
       Repeats.write(cells, at, count, inliers, out.writeByte(flags | Lane.REPEATED));
     } else {
-      out.writeByte(flags).writePacked(cells, at, count);
+      out.writeByte(flags).writePacked(cells, at, count, least, most);
     }
     return bits;
   }

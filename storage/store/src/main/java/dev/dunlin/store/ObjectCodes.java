@@ -1,5 +1,7 @@
 package dev.dunlin.store;
 
+import dev.dunlin.core.TextDictionary;
+import dev.dunlin.core.ObjectColumn;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -12,18 +14,63 @@ import org.jspecify.annotations.Nullable;
 final class ObjectCodes {
   private static final int OBJECT_OVERHEAD_BYTES = 48;
 
+  /** A column with more distinct objects has few repeats, and gains little from shared codes. */
+  private static final int SHARED_CODES_MAX = 512;
+
   private final HashSlots codes = new HashSlots();
   private @Nullable Object[] objects = new Object[2];
 
   /** How many records use each code. For a free code, the next free code. */
   private int[] uses = new int[2];
 
+  private @Nullable Shared known;
   private int codeCount = 1;
   private int firstFree;
   private long objectBytes;
 
+  /** For its first codes, those of the same objects in a dictionary, or 0 if not known yet. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Shared(TextDictionary dictionary, char[] codes) {}
+
   @Nullable Object object(int code) {
     return objects[code];
+  }
+
+  /** The objects of some codes. They have shared codes if possible, which all readers prefer. */
+  ObjectColumn column(long[] own, byte @Nullable [] marks) {
+    TextDictionary shared = TextDictionary.current();
+    char[] sharedCodes = codeCount > SHARED_CODES_MAX ? null : sharedCodes(own, shared);
+    if (sharedCodes != null) {
+      return new ObjectColumn(sharedCodes, shared, marks);
+    }
+    @Nullable Object[] values = new Object[own.length];
+    for (int row = 0; row < own.length; row++) {
+      values[row] = objects[(int) own[row]];
+    }
+    return new ObjectColumn(values, marks);
+  }
+
+  /** Null if some object has no shared code. */
+  private char @Nullable [] sharedCodes(long[] own, TextDictionary shared) {
+    Shared last = known;
+    if (last == null || !last.dictionary().equals(shared) || last.codes().length < codeCount) {
+      last = new Shared(shared, new char[objects.length]);
+      known = last;
+    }
+    char[] textCodes = last.codes();
+    char[] found = new char[own.length];
+    for (int row = 0; row < own.length; row++) {
+      int code = (int) own[row];
+      if (textCodes[code] == TextDictionary.NO_VALUE) {
+        int sharedCode = shared.codeOf(objects[code]);
+        if (sharedCode == TextDictionary.ABSENT) {
+          return null;
+        }
+        textCodes[code] = (char) sharedCode;
+      }
+      found[row] = textCodes[code];
+    }
+    return found;
   }
 
   /** The object's code, which the caller must {@link #release} later. */
@@ -49,6 +96,9 @@ final class ObjectCodes {
     codes.remove(hash(object), code);
     objectBytes -= bytesOf(object);
     objects[code] = null;
+    if (known != null && code < known.codes().length) {
+      known.codes()[code] = TextDictionary.NO_VALUE;
+    }
     uses[code] = firstFree;
     firstFree = code;
     if (codes.size() == 0) {

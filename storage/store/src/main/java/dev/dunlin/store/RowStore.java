@@ -216,14 +216,8 @@ public final class RowStore implements Cells {
   public Column column(int[] ids, int cell) {
     byte[] marks = everMarked[cell] ? marks(ids, cell) : null;
     ObjectCodes objects = codes[cell];
-    if (objects == null) {
-      return new LongColumn(numbers(ids, firstCellField + cell), marks);
-    }
-    @Nullable Object[] values = new Object[ids.length];
-    for (int i = 0; i < ids.length; i++) {
-      values[i] = objects.object((int) longCell(ids[i], cell));
-    }
-    return new ObjectColumn(values, marks);
+    long[] words = numbers(ids, firstCellField + cell);
+    return objects == null ? new LongColumn(words, marks) : objects.column(words, marks);
   }
 
   /** The first {@code count} cells of these rows, in a list that the caller may add to. */

@@ -23,6 +23,10 @@ final class KeyNumbering {
    * long, all are at least 0 and below it.
    */
   int number(long[] keys, int count, long limit, int[] numbers) {
+    return number(keys, count, 0, limit, numbers);
+  }
+
+  private int number(long[] keys, int count, long least, long limit, int[] numbers) {
     boolean isDirect = limit <= DIRECT_KEYS_MAX;
     int bits = 2 + Integer.SIZE - Integer.numberOfLeadingZeros(count);
     int slotCount = isDirect ? (int) limit : 1 << bits;
@@ -34,19 +38,33 @@ final class KeyNumbering {
       firstPlaces = new int[2 * count];
     }
     int found =
-        isDirect ? numberDirectly(keys, count, numbers) : numberByHash(keys, count, bits, numbers);
+        isDirect ? numberDirectly(keys, count, least, numbers) : numberByHash(keys, count, bits, numbers);
     base += found;
     return found;
   }
 
+  /** As {@link #number}, for any longs. Ids and amounts mostly lie close enough to be slots. */
+  int numberAny(long[] keys, int[] numbers) {
+    long least = Long.MAX_VALUE;
+    long most = Long.MIN_VALUE;
+    for (long key : keys) {
+      least = Math.min(least, key);
+      most = Math.max(most, key);
+    }
+    long range = most - least;
+    return range >= 0 && range < DIRECT_KEYS_MAX
+        ? number(keys, keys.length, least, range + 1, numbers)
+        : number(keys, keys.length, 0, Long.MAX_VALUE, numbers);
+  }
+
   /** It has no branch, since no processor could predict which keys are new. */
-  private int numberDirectly(long[] keys, int count, int[] numbers) {
+  private int numberDirectly(long[] keys, int count, long least, int[] numbers) {
     int[] table = slots;
     int[] firsts = firstPlaces;
     int first = base;
     int found = 0;
     for (int at = 0; at < count; at++) {
-      int slot = (int) keys[at];
+      int slot = (int) (keys[at] - least);
       int known = table[slot] - first;
       int isNew = known >> (Integer.SIZE - 1);
       int number = (found & isNew) | (known & ~isNew);
@@ -65,6 +83,11 @@ final class KeyNumbering {
     int found = 0;
     for (int at = 0; at < count; at++) {
       long key = keys[at];
+      // Nearly all rows have the same window of time.
+      if (at > 0 && key == keys[at - 1]) {
+        numbers[at] = numbers[at - 1];
+        continue;
+      }
       long product = key * SCATTER;
       int slot = (int) (((product ^ (product >>> Integer.SIZE)) * SCATTER) >>> (Long.SIZE - bits));
       while (table[slot] >= first && keys[firsts[table[slot] - first]] != key) {

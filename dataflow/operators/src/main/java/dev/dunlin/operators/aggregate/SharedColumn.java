@@ -52,11 +52,9 @@ public final class SharedColumn {
       codes = new int[column.size()];
       TextDictionary dictionary = column instanceof ObjectColumn texts ? texts.dictionary() : null;
       codeCount =
-          scratch.number(
-              words(),
-              codes.length,
-              dictionary == null ? Long.MAX_VALUE : dictionary.size(),
-              codes);
+          dictionary == null
+              ? scratch.numberAny(words(), codes)
+              : scratch.number(words(), codes.length, dictionary.size(), codes);
     }
     return codes;
   }
