@@ -43,6 +43,24 @@ The profile was then flat: a dozen walks took 3 to 10% each. So we built the fir
 The plan's `IntTrie` could already compare versions, so the catalog, the rights and the signatures use it too. PCollections was the other choice, and cannot do that.
 The digest of the relations is now a sum that each change updates. On the workers, `RetractedReaders` follows the plan's changes, where each new plan had looked at all of a table's readers.
 
+Both builds ran `definitions.py --as-analyst` once, on three nodes and four busy cores, at 1,000 payments a second. The samples are of all three event loops, during 56 changes.
+
+| | views | a change, p50 ms | the longest | samples in applying definitions |
+|---|---|---|---|---|
+| before | 300 | 52 | 81 | |
+| before | 10,000 | 85 | 182 | 913 |
+| now | 300 | 33 | 117 | |
+| now | 30,000 | 45 | 206 | 52 |
+
+**That did not bring a view live any sooner under load.** Four nodes of four cores on a quiet machine had the 3,000 unlike views, 50,000 events/s and five changes a second, three times for each build. All answers were right.
+
+| | create to live, p50 s | replace to live, p50 s | changes skipped, of about 105 | inputs refused |
+|---|---|---|---|---|
+| before | 15.2, 1.9, 2.4 | 7.0, 3.0, 4.0 | 61, 7, 9 | 8.8%, none, none |
+| now | 1.8, 2.7, 2.6 | 2.6, 4.3, 3.0 | 7, 14, 3 | none |
+
+The goal of 1 s is missed. The history grew to 1.8 million payments in these runs, and we take the time to be that of the builds' steps. We did not profile it.
+
 ## Off the event loop
 
 Only a node that had never had a catalog planned on another thread. One that had fallen behind did so on its event loop, and on real machines [such nodes were voted out](slow-machines.md). So did every node that made a catalog snapshot.

@@ -57,3 +57,17 @@ An earlier run at 80,000 a second refused nothing either. We have no run on a qu
 - The heap has [a tree of its own](memory-accounts.md), by use and not by role.
 - Dumps have no protection of views, and no passwords. Backups have both.
 - The simulator's general seeds have no clocks of CPU time. `OverShareTest` draws clusters and overloads with such clocks, and `SharesTest` has one overload on real nodes.
+
+## A failing row below a group
+
+A user who may not read a view's tables still loses her subscription when a `WHERE` fails below a group, since the group that went missing would tell [a hidden row's key](bugs/failed-condition-shows-a-hidden-key.md). We looked for a default that goes on and tells nothing, and built none.
+
+| option | why not |
+|---|---|
+| Keep that group's last row for her | It would stop changing while the others go on, which tells the same key |
+| Give her the group without the failing row | It tells nothing, and is right. But others are owed that group as an error, and a view has one row for each key. She would need a second plan for the view and all below it |
+| Put the failing row in a group of its own, whose key is an error, for everybody | One bad payment would then fail every lookup of the view |
+| Hold back all her changes until the row is corrected | She gets no alerts either way, and would no longer be sure to notice |
+| Hold back only the failing rule of a union | Which rules fail tells which of their other conditions the hidden row meets. A resume could not know what she holds |
+
+`on_error = 'skip'` remains the way, for an owner who accepts what it tells.

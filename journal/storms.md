@@ -104,3 +104,20 @@ Each row is one run of `storm.py` at 10,000 payments a second, on three nodes th
 | and turns that count all slices | 98, 108 | 44, 49 |
 
 Admission let in nine times its bound, whatever the storm's length. While one version stands still, it now goes only by memory.
+
+### On a quiet machine
+
+Three nodes of four cores took 100,000 payments a second, while another benchmark ran on the machine's other 18 cores. The builds ran in turn, three times each. Our time limit cut most runs short, and two of the old build's before their first storm.
+No write was refused, and no subscription ended. The figures are the rule's p99, in ms.
+
+| | no storm | the first storm, on code that is not compiled | later storms | between them |
+|---|---|---|---|---|
+| before | 76 | 327 | 328, 340, 419 | 55 to 62 |
+| now | 74, 63, 55 | 315, 154, 149 | 80, 73, 87, 97 | 48 to 74 |
+
+So a storm raises that p99 about 1.5 times, where it was 6 times. **The goal of 1.25 is still missed.** A storm's phase has only 100 batches, so its p99 is its longest wait.
+
+### What is left
+
+A replace, or a new view over the storm's own join, is a barrier for all stages, so all views then wait for the storm. To hold such definitions back was only argued: a storm is known after 250 ms, and most are over in a second.
+The first fold of a lane, the encoding of what was sent, and the collector still take 10 to 20 ms at a time.
