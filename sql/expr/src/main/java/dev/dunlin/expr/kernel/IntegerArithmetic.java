@@ -4,14 +4,20 @@ import dev.dunlin.core.Column;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.core.Type;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.value.Errors;
 import dev.dunlin.expr.value.Integers;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checked arithmetic on the integer types. */
 public final class IntegerArithmetic implements Kernel {
   private static final byte DIVISION_BY_ZERO = Marks.error(SqlState.DIVISION_BY_ZERO);
+
+  /** To find a mark makes an exception, which took a quarter of the planning of a long view. */
+  private static final Map<Type, Byte> OVERFLOWS = new ConcurrentHashMap<>();
 
   /** What to do with two integers. */
   public enum Operation {
@@ -37,7 +43,7 @@ public final class IntegerArithmetic implements Kernel {
     this.left = Kernels.compile(swaps ? right : left);
     this.right = Kernels.compile(swaps ? left : right);
     largest = Integers.largest(left.type());
-    overflow = Marks.error(Errors.outOfRange(left.type()));
+    overflow = OVERFLOWS.computeIfAbsent(left.type(), type -> Marks.error(Errors.outOfRange(type)));
   }
 
   @Override
