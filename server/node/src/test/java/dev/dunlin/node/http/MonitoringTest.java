@@ -67,6 +67,9 @@ class MonitoringTest {
                 "sum(dunlin_writes_total{outcome='ok'}) == 2",
                 "min(dunlin_views{state='live'}) == 1",
                 "sum(dunlin_freshness_seconds_count) == 2",
+                "min(dunlin_memory_bytes{use='definitions'}) > 0",
+                "sum(dunlin_memory_bytes{use='all'}) == sum(dunlin_memory_bytes{use=~'firm|requests'})",
+                "max(dunlin_memory_bytes / dunlin_memory_max_bytes) < 1",
                 "sum(dunlin_node_shards{role='owned'}) == 9")) {
           await(() -> holds(port, truth));
         }
