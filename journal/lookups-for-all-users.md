@@ -20,7 +20,33 @@ Without credentials, each HTTP request that named an ordinary user asked every s
 | administrator | 4.1 | 13.9 | 277 |
 | a user with only the view | 6.0 | 22.0 | 1,095 |
 
-The event loop had few samples in planning the model. The workers had many in evaluating and analysing it, for the build's scan too, and they take no lookup in the middle of that. That is not fixed.
+The event loop had few samples in planning the model. The workers had many in evaluating and analysing it, for the build's scan too, and they take no lookup in the middle of that.
+
+## The gap: a second round
+
+A `latest` lookup may ask only this node's shards, and a node that is cut off may not know of a `REVOKE`. So an ordinary user's lookup was followed by a question to every shard, which waited for the slowest worker's turn.
+
+| option | why not, or why |
+|---|---|
+| Trust the catalog for a short lease. Argued, not built | A `REVOKE` would have to wait out the lease, and its promise would rest on clocks |
+| Ask a majority of nodes, and no shard. Argued, not built | It is a new protocol, for what the shards' answers already prove |
+| **Ask beside the read, and let event loops answer. Built** | The question still begins after the statement, so it proves the same. A read of over 100 ms asks again at its end |
+
+One run of each had three nodes on four busy cores, at 20,000 payments a second. The machine's load differed, so only the gaps compare.
+
+| p50, ms | administrator | a user with only the view |
+|---|---|---|
+| before | 6.1 | 8.9 |
+| now | 9.5 | 10.5 |
+
+## The stalls: a build's step was one turn
+
+We sampled the workers in long turns. A step gave all its scanned rows to the new view at once, which took up to 1.7 s for the model. `ScannedRows` now gives them a few at a time, and the turn ends by its CPU time.
+To take lookups from inside an expression was only argued: the stores are then in the middle of a change.
+
+## What is left
+
+In a cluster whose owners are at most half of its members, the shards' answers prove too little, so an ordinary user's lookup waits for a new version.
 
 ## A view whose conditions can fail
 

@@ -7,7 +7,7 @@
 **Cause.** A view is first planned as a trial on its session's thread, with no meter, and then on every node's event loop. One step took time by the square of the conditions.
 
 **Fix.** **In part.** That step is linear. The trial checks the time-out and cancels between its steps, so a view that outlasts them is never logged.
-The event loops still plan it: with 38,000 conditions a write waited 2.2 s. Moving that off them would need epochs that wait for a plan, and was not tried. A fixed limit on the trial's time would refuse good views on busy machines.
+Nodes now plan it [off their event loops](../definitions-in-a-large-catalog.md#off-the-event-loop). But it governs the next epoch, so writes still wait for it: 2.2 s with 38,000 conditions, when last timed on the loops. A fixed limit on the trial's time would refuse good views on busy machines.
 
 **Test.** `OvertakenStatementsTest.aViewWhosePlanningOutlastsItsTimeOutIsNeverLogged`, which failed before. `long_view_holds_up_others` is expected to fail.
 
