@@ -1,5 +1,9 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.overlay.Shard;
+import dev.dunlin.engine.machine.protocol.Question;
+import java.util.function.Function;
+import java.util.List;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
@@ -19,19 +23,22 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Gets the names of writes past stalled owners. A keyed write of HTTP or SQL first registers its
- * name on one shard, so it would wait for that owner, and for each owner that relays the request.
+ * Gets small requests past stalled owners: the names of keyed writes, lookups by key, and the
+ * changes that subscribers have missed. Each would wait for its shard's owner, and for each owner
+ * that relays it.
  *
  * <p>Barriers name the spares that have taken a log over. If such a spare's owner is on the way, a
- * second copy of the request goes directly to the log's leader, and the reply directly back. A
- * registration changes no row, and each copy gets the same answer, so both may land in any order.
- * The first copy keeps its way, so nothing is lost with a detour.
+ * second copy of the request goes directly to the log's leader, and the reply directly back. None of
+ * these changes a row, and each copy gets the same answer, since a question names its version. So
+ * both may land in any order. The first copy keeps its way, so nothing is lost with a detour.
  */
+
 final class Detours {
   /** An owner may have stalled this long before a barrier says so. */
   private static final long RECENT_MILLIS = 600;
 
-  private record Sent(Message.Append request, long atMillis) {}
+  /** {@code copyFor} gives the second copy for each of the shards. */
+private record Sent(List<ShardId> shards, Function<ShardId, Message> copyFor, long atMillis) {}
 
   private final Loop clock;
   private final Peers peers;
@@ -61,15 +68,26 @@ final class Detours {
 
   /** Takes a request that has been sent on its usual way. */
   void sent(Message request) {
-    if (seat.roster.hasGuests()
-        && request instanceof Message.Append append
-        && Command.isRegister(append.command().array())) {
-      recent.add(new Sent(append, clock.nowMillis()));
-      detour(append, standIns);
+    if (!seat.roster.hasGuests()) {
+      return;
+    }
+    if (request instanceof Message.Append append && Command.isRegister(append.command().array())) {
+      note(List.of(append.shard()), _ -> append);
+    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask) && ask.question() instanceof Question.Rows rows) {
+      // Two runners may cut an answer into different parts.
+      Question whole = new Question.Rows(rows.fragments());
+      note(List.of(shard), _ -> new Message.AskOne(shard, new Message.Ask(ask.gateway(), ask.ticket(), ask.version(), whole)));
+    } else if (request instanceof Message.Ask ask && ask.question() instanceof Question.History) {
+      note(seat.roster.shards().stream().map(Shard::id).toList(), shard -> new Message.AskOne(shard, ask));
     }
   }
 
-  /** Call in each turn, with the spares that the last barrier has named. */
+  private void note(List<ShardId> shards, Function<ShardId, Message> copyFor) {
+    recent.add(new Sent(shards, copyFor, clock.nowMillis()));
+    detour(recent.getLast(), standIns);
+  }
+
+/** Call in each turn, with the spares that the last barrier has named. */
   void follow(Set<NodeId> named) {
     while (!recent.isEmpty() && clock.nowMillis() - recent.getFirst().atMillis() > RECENT_MILLIS) {
       recent.removeFirst();
@@ -85,10 +103,10 @@ final class Detours {
     news.entrySet().removeAll(standIns.entrySet());
     leadingSpares = named;
     standIns = next;
-    recent.forEach(sent -> detour(sent.request(), news));
+    recent.forEach(sent -> detour(sent, news));
   }
 
-  /** Where to send a write's reply for a gateway: directly to its host, if a relay has stalled. */
+  /** Where to send such a reply for a gateway: directly to its host, if a relay has stalled. */
   NodeId nextHopOfReply(NodeId gateway) {
     NodeId host = seat.roster.homeOf(gateway).owner();
     return !standIns.isEmpty() && passesAny(seat.self, host, standIns)
@@ -96,19 +114,18 @@ final class Detours {
         : grid.nextHop(seat.self, gateway);
   }
 
-  private void detour(Message.Append request, Map<NodeId, NodeId> stalled) {
-    NodeId owner = seat.ring.shard(request.shard()).owner();
-    if (!stalled.isEmpty()
-        && !owner.equals(seat.self)
-        && (stalled.containsKey(owner)
-            || passesAny(seat.self, owner, stalled)
-            || passesAny(owner, seat.self, stalled))) {
-      NodeId leader = standIns.getOrDefault(owner, owner);
-      peers.send(leader, Seat.sealFor(leader, request, seat.roster.requests()));
+  private void detour(Sent sent, Map<NodeId, NodeId> stalled) {
+    for (ShardId shard : stalled.isEmpty() ? List.<ShardId>of() : sent.shards()) {
+      NodeId owner = seat.ring.shard(shard).owner();
+      if (!owner.equals(seat.self)
+          && (stalled.containsKey(owner) || passesAny(seat.self, owner, stalled) || passesAny(owner, seat.self, stalled))) {
+        NodeId leader = standIns.getOrDefault(owner, owner);
+        peers.send(leader, Seat.sealFor(leader, sent.copyFor().apply(shard), seat.roster.requests()));
+      }
     }
   }
 
-  private boolean passesAny(NodeId from, NodeId to, Map<NodeId, NodeId> stalled) {
+private boolean passesAny(NodeId from, NodeId to, Map<NodeId, NodeId> stalled) {
     for (NodeId at = grid.nextHop(from, to); !at.equals(to); at = grid.nextHop(at, to)) {
       if (stalled.containsKey(at)) {
         return true;
@@ -117,19 +134,25 @@ final class Detours {
     return false;
   }
 
-  /** The other end, on a spare: logs such a request, if it still leads. */
-  static void receive(WireReader in, InputLog log, Closer closer) {
+  /** The other end, on a spare: logs a name if it still leads, and has its copy answer a question. */
+  static void receive(WireReader in, NodeParts parts, Closer closer) {
     in.readInt();
-    if (Message.read(in) instanceof Message.Append(ShardId shard, Bytes command)
-        && Command.isRegister(command.array())
-        && log.leads(shard)) {
+    InputLog log = parts.log();
+    Message request = Message.read(in);
+    if (request instanceof Message.Append(ShardId shard, Bytes command) && Command.isRegister(command.array()) && log.leads(shard)) {
       closer.append(shard, command.array(), () -> !log.leads(shard));
+    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask) && log.leads(shard) && parts.replicas().isSpareRunning() && parts.localShards().running().getFirst().id().equals(shard)) {
+      parts.localShards().worker(shard).reads().lookUp(ask, Requests.newAllowance(parts.environment()));
     }
   }
 
-  /** The spare sends the reply directly to the gateway's host. */
+/** The spare sends the reply directly to the gateway's host. It leaves failures to the owner. */
   static void reply(Seat seat, NodeId gateway, Message.Reply reply, Peers peers) {
-    peers.send(
-        seat.roster.homeOf(gateway).owner(), Seat.sealFor(gateway, reply, seat.roster.requests()));
+    if (mayPassOthers(reply)) { peers.send( seat.roster.homeOf(gateway).owner(), Seat.sealFor(gateway, reply, seat.roster.requests())); }
+}
+
+/** Whether a reply is all that one shard has to say, so that its order does not matter. */
+static boolean mayPassOthers(Message reply) {
+  return reply instanceof Message.Written || (reply instanceof Message.Answered answer && answer.part() == 0 && answer.isLast());
   }
 }

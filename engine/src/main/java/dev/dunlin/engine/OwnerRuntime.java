@@ -318,6 +318,7 @@ final class OwnerRuntime implements Cluster {
   @Override
   public void broadcast(Message.Ask ask) {
     spread(ask, seat.seal(Envelope.BROADCAST, ask::write));
+detours.sent(ask);
   }
 
   void reply(NodeId to, Message.Reply reply) {
@@ -331,7 +332,7 @@ final class OwnerRuntime implements Cluster {
       requests.handle(message);
     } else if (hosts(to)) {
       host.reply(to, new Bytes(WireWriter.encode(message::write)));
-    } else if (message instanceof Message.Written) {
+    } else if (Detours.mayPassOthers(message)) {
       seat.send(detours.nextHopOfReply(to), seat.sealFor(to, message));
     } else {
       forward(to, seat.sealFor(to, message));
@@ -469,6 +470,7 @@ final class OwnerRuntime implements Cluster {
     public void broadcast(Message.Ask ask, long roster) {
       var _ = requests.vetted(ask);
       spread(ask, Envelope.BROADCAST.seal(Math.max(roster, seat.roster.number()), ask::write));
+detours.sent(ask);
     }
   }
 }

@@ -44,8 +44,7 @@ final class Requests {
   private final NodeId self;
   private final Grid grid;
   private final Loop eventLoop;
-  private final Memory memory;
-  private final Environment.Network network;
+  private final Environment environment;
   private final LocalShards localShards;
   private final Epochs epochs;
   private final Gateway.Events gateway;
@@ -81,8 +80,7 @@ final class Requests {
     this.gateway = gateway;
     this.run = run;
     eventLoop = environment.eventLoop();
-    memory = environment.memory();
-    network = environment.network();
+    this.environment = environment;
   }
 
   void abandon() {
@@ -208,7 +206,7 @@ final class Requests {
               || ask.question() instanceof Question.Sessions ->
           eventLoop.execute(() -> sendNote(ask));
       case Message.Ask ask -> {
-        Allowance allowance = newAllowance();
+        Allowance allowance = newAllowance(environment);
         for (LocalShard localShard : localShards.owned()) {
           ShardId shard = localShard.id();
           when(
@@ -223,7 +221,7 @@ final class Requests {
           when(
               isVoid,
               () -> epochs.canAnswer(one.shard()),
-              () -> localShards.worker(one.shard()).reads().lookUp(one.ask(), newAllowance()));
+              () -> localShards.worker(one.shard()).reads().lookUp(one.ask(), newAllowance(environment)));
       case Message.Reply reply -> gateway.reply(reply);
     }
   }
@@ -302,7 +300,9 @@ final class Requests {
     }
   }
 
-  private Allowance newAllowance() {
+  static Allowance newAllowance(Environment environment) {
+Memory memory = environment.memory();
+Environment.Network network = environment.network();
     return new Allowance(
         memory.answerBytesMax(),
         own -> memory.admitsAnswer(own) && network.waitingBytes() - own < memory.congestedBytes());

@@ -306,7 +306,7 @@ final class TermRuntime implements LocalShards.Listener {
     } else if (owner != null) {
       owner.receive(from, envelope, in, whole);
     } else if (envelope == Envelope.ROUTED) {
-      Detours.receive(in, parts.log(), epochs.closer());
+      Detours.receive(in, parts, epochs.closer());
       queueTurn();
     }
   }

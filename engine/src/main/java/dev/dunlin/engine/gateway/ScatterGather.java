@@ -198,8 +198,7 @@ final class ScatterGather {
     for (Withdrawn each : withdrawn) {
       requireNonNull(gatewayContext.cluster())
           .broadcast(
-              new Message.Ask(
-                  gatewayContext.place().self(), each.ticket(), 0, new Question.Withdrawal()));
+              withdrawalOf(each.ticket()));
     }
     for (long ticket : List.copyOf(open.keySet())) {
       Gather gather = open.get(ticket);
@@ -214,8 +213,12 @@ final class ScatterGather {
     }
   }
 
-  void answered(Message.Answered answer) {
-    Gather gather = open.get(answer.ticket());
+  void answered(Message.Answered answer) { Gather gather = open.get(answer.ticket());
+Cluster cluster = gatewayContext.readable();
+if (!answer.isLast() && cluster != null && (gather == null || gather.answers.containsKey(answer.shard())) && gatewayContext.place().ring().has(answer.shard())) {
+  // A second copy of the question has been answered whole, and this read would wait for ever.
+  cluster.sendToOwner(answer.shard(), new Message.AskOne(answer.shard(), withdrawalOf(answer.ticket())));
+}
     if (gather == null
         || gather.answers.containsKey(answer.shard())
         || answer.part() != gather.partsReceived.getOrDefault(answer.shard(), 0)) {
@@ -241,7 +244,11 @@ final class ScatterGather {
     }
   }
 
-  private void putAway(Message.Answered part, Gather gather) {
+  private Message.Ask withdrawalOf(long ticket) {
+  return new Message.Ask(gatewayContext.place().self(), ticket, 0, new Question.Withdrawal());
+}
+
+private void putAway(Message.Answered part, Gather gather) {
     int count = gather.partsReceived.merge(part.shard(), 1, Integer::sum);
 
     CompletableFuture<?> taken = requireNonNull(gather.overflow).take(withMaker(part));

@@ -1,5 +1,7 @@
 package dev.dunlin.sim;
 
+import java.util.OptionalLong;
+import dev.dunlin.engine.api.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -151,7 +153,30 @@ class LatenessTest {
     assertThat(waitsMicros.stream().map(console::await)).allMatch(micros -> micros < 150 * MILLI);
   }
 
-  private void keepWriting(Database database, int id) {
+  @ParameterizedTest
+@CsvSource({"0, PAUSES", "2, FREEZE", "4, PAUSES"})
+void lookupsAndLateSubscribersGetPastAStalledOwner(int home, Harm harm) {
+  Database database = nodesThatAre(Victim.OWNER).get(home).process().orElseThrow().database();
+  Bystander.DEFINITIONS.forEach(sql -> console.define(database, sql));
+  Bystander writer = new Bystander(console.scheduler, database);
+  Relation view = database.catalog().find("probe_counts").orElseThrow();
+  console.scheduler.runFor(PHASE_MICROS / 4);
+  inflict(harm, nodesThatAre(Victim.OWNER).getLast());
+
+  List<CompletableFuture<Long>> waitsMicros = new ArrayList<>();
+  for (int id = 0; id < 150; id++) {
+    long sentMicros = console.scheduler.nowMicros();
+    CompletableFuture<?> lookup =
+        console.startRead(database, "SELECT * FROM probes WHERE id = " + id, 0).thenAccept(answer -> assertThat(answer.rows().size()).isOne());
+    Subscription late = database.subscribe(view, OptionalLong.of(database.status().version() - 3), false, 0);
+    waitsMicros.add(CompletableFuture.allOf(lookup, late.next().thenRun(late::close)).thenApply(_ -> console.scheduler.nowMicros() - sentMicros));
+    console.scheduler.runFor(20 * MILLI);
+  }
+  assertThat(waitsMicros.stream().map(console::await)).allMatch(micros -> micros < 200 * MILLI);
+  writer.requireRightResults();
+}
+
+private void keepWriting(Database database, int id) {
     Relation.Table table = (Relation.Table) database.catalog().find("other").orElseThrow();
     Mutation row = new Mutation.Put(new BatchBuilder(table.types(), 1).add(1, (long) id).build());
     var _ = database.write(new Database.Write(Optional.empty(), table, row, false));
