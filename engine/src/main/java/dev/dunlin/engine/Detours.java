@@ -1,9 +1,5 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.overlay.Shard;
-import dev.dunlin.engine.machine.protocol.Question;
-import java.util.function.Function;
-import java.util.List;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.Loop;
 import dev.dunlin.core.NodeId;
@@ -11,16 +7,20 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
+import dev.dunlin.engine.machine.protocol.Question;
 import dev.dunlin.engine.replica.epoch.Closer;
 import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Runners;
+import dev.dunlin.overlay.Shard;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Gets small requests past stalled owners: the names of keyed writes, lookups by key, and the
@@ -28,17 +28,16 @@ import java.util.Set;
  * that relays it.
  *
  * <p>Barriers name the spares that have taken a log over. If such a spare's owner is on the way, a
- * second copy of the request goes directly to the log's leader, and the reply directly back. None of
- * these changes a row, and each copy gets the same answer, since a question names its version. So
- * both may land in any order. The first copy keeps its way, so nothing is lost with a detour.
+ * second copy of the request goes directly to the log's leader, and the reply directly back. None
+ * of these changes a row, and each copy gets the same answer, since a question names its version.
+ * So both may land in any order. The first copy keeps its way, so nothing is lost with a detour.
  */
-
 final class Detours {
   /** An owner may have stalled this long before a barrier says so. */
   private static final long RECENT_MILLIS = 600;
 
   /** {@code copyFor} gives the second copy for each of the shards. */
-private record Sent(List<ShardId> shards, Function<ShardId, Message> copyFor, long atMillis) {}
+  private record Sent(List<ShardId> shards, Function<ShardId, Message> copyFor, long atMillis) {}
 
   private final Loop clock;
   private final Peers peers;
@@ -73,12 +72,19 @@ private record Sent(List<ShardId> shards, Function<ShardId, Message> copyFor, lo
     }
     if (request instanceof Message.Append append && Command.isRegister(append.command().array())) {
       note(List.of(append.shard()), _ -> append);
-    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask) && ask.question() instanceof Question.Rows rows) {
+    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask)
+        && ask.question() instanceof Question.Rows rows) {
       // Two runners may cut an answer into different parts.
       Question whole = new Question.Rows(rows.fragments());
-      note(List.of(shard), _ -> new Message.AskOne(shard, new Message.Ask(ask.gateway(), ask.ticket(), ask.version(), whole)));
+      note(
+          List.of(shard),
+          _ ->
+              new Message.AskOne(
+                  shard, new Message.Ask(ask.gateway(), ask.ticket(), ask.version(), whole)));
     } else if (request instanceof Message.Ask ask && ask.question() instanceof Question.History) {
-      note(seat.roster.shards().stream().map(Shard::id).toList(), shard -> new Message.AskOne(shard, ask));
+      note(
+          seat.roster.shards().stream().map(Shard::id).toList(),
+          shard -> new Message.AskOne(shard, ask));
     }
   }
 
@@ -87,7 +93,7 @@ private record Sent(List<ShardId> shards, Function<ShardId, Message> copyFor, lo
     detour(recent.getLast(), standIns);
   }
 
-/** Call in each turn, with the spares that the last barrier has named. */
+  /** Call in each turn, with the spares that the last barrier has named. */
   void follow(Set<NodeId> named) {
     while (!recent.isEmpty() && clock.nowMillis() - recent.getFirst().atMillis() > RECENT_MILLIS) {
       recent.removeFirst();
@@ -118,14 +124,17 @@ private record Sent(List<ShardId> shards, Function<ShardId, Message> copyFor, lo
     for (ShardId shard : stalled.isEmpty() ? List.<ShardId>of() : sent.shards()) {
       NodeId owner = seat.ring.shard(shard).owner();
       if (!owner.equals(seat.self)
-          && (stalled.containsKey(owner) || passesAny(seat.self, owner, stalled) || passesAny(owner, seat.self, stalled))) {
+          && (stalled.containsKey(owner)
+              || passesAny(seat.self, owner, stalled)
+              || passesAny(owner, seat.self, stalled))) {
         NodeId leader = standIns.getOrDefault(owner, owner);
-        peers.send(leader, Seat.sealFor(leader, sent.copyFor().apply(shard), seat.roster.requests()));
+        peers.send(
+            leader, Seat.sealFor(leader, sent.copyFor().apply(shard), seat.roster.requests()));
       }
     }
   }
 
-private boolean passesAny(NodeId from, NodeId to, Map<NodeId, NodeId> stalled) {
+  private boolean passesAny(NodeId from, NodeId to, Map<NodeId, NodeId> stalled) {
     for (NodeId at = grid.nextHop(from, to); !at.equals(to); at = grid.nextHop(at, to)) {
       if (stalled.containsKey(at)) {
         return true;
@@ -134,25 +143,41 @@ private boolean passesAny(NodeId from, NodeId to, Map<NodeId, NodeId> stalled) {
     return false;
   }
 
-  /** The other end, on a spare: logs a name if it still leads, and has its copy answer a question. */
+  /**
+   * The other end, on a spare: logs a name if it still leads, and has its copy answer a question.
+   */
   static void receive(WireReader in, NodeParts parts, Closer closer) {
     in.readInt();
     InputLog log = parts.log();
     Message request = Message.read(in);
-    if (request instanceof Message.Append(ShardId shard, Bytes command) && Command.isRegister(command.array()) && log.leads(shard)) {
+    if (request instanceof Message.Append(ShardId shard, Bytes command)
+        && Command.isRegister(command.array())
+        && log.leads(shard)) {
       closer.append(shard, command.array(), () -> !log.leads(shard));
-    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask) && log.leads(shard) && parts.replicas().isSpareRunning() && parts.localShards().running().getFirst().id().equals(shard)) {
-      parts.localShards().worker(shard).reads().lookUp(ask, Requests.newAllowance(parts.environment()));
+    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask)
+        && log.leads(shard)
+        && parts.replicas().isSpareRunning()
+        && parts.localShards().running().getFirst().id().equals(shard)) {
+      parts
+          .localShards()
+          .worker(shard)
+          .reads()
+          .lookUp(ask, Requests.newAllowance(parts.environment()));
     }
   }
 
-/** The spare sends the reply directly to the gateway's host. It leaves failures to the owner. */
+  /** The spare sends the reply directly to the gateway's host. It leaves failures to the owner. */
   static void reply(Seat seat, NodeId gateway, Message.Reply reply, Peers peers) {
-    if (mayPassOthers(reply)) { peers.send( seat.roster.homeOf(gateway).owner(), Seat.sealFor(gateway, reply, seat.roster.requests())); }
-}
+    if (mayPassOthers(reply)) {
+      peers.send(
+          seat.roster.homeOf(gateway).owner(),
+          Seat.sealFor(gateway, reply, seat.roster.requests()));
+    }
+  }
 
-/** Whether a reply is all that one shard has to say, so that its order does not matter. */
-static boolean mayPassOthers(Message reply) {
-  return reply instanceof Message.Written || (reply instanceof Message.Answered answer && answer.part() == 0 && answer.isLast());
+  /** Whether a reply is all that one shard has to say, so that its order does not matter. */
+  static boolean mayPassOthers(Message reply) {
+    return reply instanceof Message.Written
+        || (reply instanceof Message.Answered answer && answer.part() == 0 && answer.isLast());
   }
 }

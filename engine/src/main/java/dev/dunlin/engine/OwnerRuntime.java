@@ -318,7 +318,7 @@ final class OwnerRuntime implements Cluster {
   @Override
   public void broadcast(Message.Ask ask) {
     spread(ask, seat.seal(Envelope.BROADCAST, ask::write));
-detours.sent(ask);
+    detours.sent(ask);
   }
 
   void reply(NodeId to, Message.Reply reply) {
@@ -470,7 +470,7 @@ detours.sent(ask);
     public void broadcast(Message.Ask ask, long roster) {
       var _ = requests.vetted(ask);
       spread(ask, Envelope.BROADCAST.seal(Math.max(roster, seat.roster.number()), ask::write));
-detours.sent(ask);
+      detours.sent(ask);
     }
   }
 }

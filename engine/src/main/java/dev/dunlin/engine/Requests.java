@@ -221,7 +221,11 @@ final class Requests {
           when(
               isVoid,
               () -> epochs.canAnswer(one.shard()),
-              () -> localShards.worker(one.shard()).reads().lookUp(one.ask(), newAllowance(environment)));
+              () ->
+                  localShards
+                      .worker(one.shard())
+                      .reads()
+                      .lookUp(one.ask(), newAllowance(environment)));
       case Message.Reply reply -> gateway.reply(reply);
     }
   }
@@ -301,8 +305,8 @@ final class Requests {
   }
 
   static Allowance newAllowance(Environment environment) {
-Memory memory = environment.memory();
-Environment.Network network = environment.network();
+    Memory memory = environment.memory();
+    Environment.Network network = environment.network();
     return new Allowance(
         memory.answerBytesMax(),
         own -> memory.admitsAnswer(own) && network.waitingBytes() - own < memory.congestedBytes());

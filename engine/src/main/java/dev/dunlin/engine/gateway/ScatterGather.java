@@ -196,9 +196,7 @@ final class ScatterGather {
    */
   void resend() {
     for (Withdrawn each : withdrawn) {
-      requireNonNull(gatewayContext.cluster())
-          .broadcast(
-              withdrawalOf(each.ticket()));
+      requireNonNull(gatewayContext.cluster()).broadcast(withdrawalOf(each.ticket()));
     }
     for (long ticket : List.copyOf(open.keySet())) {
       Gather gather = open.get(ticket);
@@ -213,12 +211,17 @@ final class ScatterGather {
     }
   }
 
-  void answered(Message.Answered answer) { Gather gather = open.get(answer.ticket());
-Cluster cluster = gatewayContext.readable();
-if (!answer.isLast() && cluster != null && (gather == null || gather.answers.containsKey(answer.shard())) && gatewayContext.place().ring().has(answer.shard())) {
-  // A second copy of the question has been answered whole, and this read would wait for ever.
-  cluster.sendToOwner(answer.shard(), new Message.AskOne(answer.shard(), withdrawalOf(answer.ticket())));
-}
+  void answered(Message.Answered answer) {
+    Gather gather = open.get(answer.ticket());
+    Cluster cluster = gatewayContext.readable();
+    if (!answer.isLast()
+        && cluster != null
+        && (gather == null || gather.answers.containsKey(answer.shard()))
+        && gatewayContext.place().ring().has(answer.shard())) {
+      // A second copy of the question has been answered whole, and this read would wait for ever.
+      cluster.sendToOwner(
+          answer.shard(), new Message.AskOne(answer.shard(), withdrawalOf(answer.ticket())));
+    }
     if (gather == null
         || gather.answers.containsKey(answer.shard())
         || answer.part() != gather.partsReceived.getOrDefault(answer.shard(), 0)) {
@@ -245,10 +248,10 @@ if (!answer.isLast() && cluster != null && (gather == null || gather.answers.con
   }
 
   private Message.Ask withdrawalOf(long ticket) {
-  return new Message.Ask(gatewayContext.place().self(), ticket, 0, new Question.Withdrawal());
-}
+    return new Message.Ask(gatewayContext.place().self(), ticket, 0, new Question.Withdrawal());
+  }
 
-private void putAway(Message.Answered part, Gather gather) {
+  private void putAway(Message.Answered part, Gather gather) {
     int count = gather.partsReceived.merge(part.shard(), 1, Integer::sum);
 
     CompletableFuture<?> taken = requireNonNull(gather.overflow).take(withMaker(part));

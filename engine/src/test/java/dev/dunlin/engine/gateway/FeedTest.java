@@ -31,14 +31,14 @@ class FeedTest {
   }
 
   @Test
-void thatTakesOnlyASecondIfALaterOneHasCome() {
-  List.of(10, 12, 13).forEach(version -> feed.arrive(version, List.of(), 0));
-  feed.giveUpOverdue(14, 0);
-  feed.giveUpOverdue(14, 1_100);
-  assertThat(feed.hasEnded()).isTrue();
-}
+  void thatTakesOnlyASecondIfALaterOneHasCome() {
+    List.of(10, 12, 13).forEach(version -> feed.arrive(version, List.of(), 0));
+    feed.giveUpOverdue(14, 0);
+    feed.giveUpOverdue(14, 1_100);
+    assertThat(feed.hasEnded()).isTrue();
+  }
 
-@Test
+  @Test
   void soAreThoseThatNoLaterOneFollows() {
     Feed silent = new Feed(new RelationId(2), 0);
     silent.follow(10, 1, new QueryVersions(List.of()));

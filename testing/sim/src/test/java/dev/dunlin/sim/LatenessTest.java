@@ -1,7 +1,5 @@
 package dev.dunlin.sim;
 
-import java.util.OptionalLong;
-import dev.dunlin.engine.api.Subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.BatchBuilder;
@@ -10,6 +8,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.WriteId;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Roster;
@@ -25,6 +24,7 @@ import dev.dunlin.sim.world.Speed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,29 +154,34 @@ class LatenessTest {
   }
 
   @ParameterizedTest
-@CsvSource({"0, PAUSES", "2, FREEZE", "4, PAUSES"})
-void lookupsAndLateSubscribersGetPastAStalledOwner(int home, Harm harm) {
-  Database database = nodesThatAre(Victim.OWNER).get(home).process().orElseThrow().database();
-  Bystander.DEFINITIONS.forEach(sql -> console.define(database, sql));
-  Bystander writer = new Bystander(console.scheduler, database);
-  Relation view = database.catalog().find("probe_counts").orElseThrow();
-  console.scheduler.runFor(PHASE_MICROS / 4);
-  inflict(harm, nodesThatAre(Victim.OWNER).getLast());
+  @CsvSource({"0, PAUSES", "2, FREEZE", "4, PAUSES"})
+  void lookupsAndLateSubscribersGetPastAStalledOwner(int home, Harm harm) {
+    Database database = nodesThatAre(Victim.OWNER).get(home).process().orElseThrow().database();
+    Bystander.DEFINITIONS.forEach(sql -> console.define(database, sql));
+    Bystander writer = new Bystander(console.scheduler, database);
+    Relation view = database.catalog().find("probe_counts").orElseThrow();
+    console.scheduler.runFor(PHASE_MICROS / 4);
+    inflict(harm, nodesThatAre(Victim.OWNER).getLast());
 
-  List<CompletableFuture<Long>> waitsMicros = new ArrayList<>();
-  for (int id = 0; id < 150; id++) {
-    long sentMicros = console.scheduler.nowMicros();
-    CompletableFuture<?> lookup =
-        console.startRead(database, "SELECT * FROM probes WHERE id = " + id, 0).thenAccept(answer -> assertThat(answer.rows().size()).isOne());
-    Subscription late = database.subscribe(view, OptionalLong.of(database.status().version() - 3), false, 0);
-    waitsMicros.add(CompletableFuture.allOf(lookup, late.next().thenRun(late::close)).thenApply(_ -> console.scheduler.nowMicros() - sentMicros));
-    console.scheduler.runFor(20 * MILLI);
+    List<CompletableFuture<Long>> waitsMicros = new ArrayList<>();
+    for (int id = 0; id < 150; id++) {
+      long sentMicros = console.scheduler.nowMicros();
+      CompletableFuture<?> lookup =
+          console
+              .startRead(database, "SELECT * FROM probes WHERE id = " + id, 0)
+              .thenAccept(answer -> assertThat(answer.rows().size()).isOne());
+      Subscription late =
+          database.subscribe(view, OptionalLong.of(database.status().version() - 3), false, 0);
+      waitsMicros.add(
+          CompletableFuture.allOf(lookup, late.next().thenRun(late::close))
+              .thenApply(_ -> console.scheduler.nowMicros() - sentMicros));
+      console.scheduler.runFor(20 * MILLI);
+    }
+    assertThat(waitsMicros.stream().map(console::await)).allMatch(micros -> micros < 200 * MILLI);
+    writer.requireRightResults();
   }
-  assertThat(waitsMicros.stream().map(console::await)).allMatch(micros -> micros < 200 * MILLI);
-  writer.requireRightResults();
-}
 
-private void keepWriting(Database database, int id) {
+  private void keepWriting(Database database, int id) {
     Relation.Table table = (Relation.Table) database.catalog().find("other").orElseThrow();
     Mutation row = new Mutation.Put(new BatchBuilder(table.types(), 1).add(1, (long) id).build());
     var _ = database.write(new Database.Write(Optional.empty(), table, row, false));

@@ -119,6 +119,20 @@ class PromotionsTest {
   }
 
   @Test
+  void aNewSpareAsksForNoOldRoundsIfItsOwnerIsOnlyLate() {
+    console.scheduler.runFor(3 * SECOND);
+    List.of(0, 1, 2)
+        .forEach(rank -> replica(roster().shards().get(1), rank).stallWorkers(7 * SECOND));
+    kill(standby, third);
+    cluster.start(third.machine());
+    console.scheduler.runFor(7 * SECOND);
+
+    assertThat(third.machine().process().orElseThrow().logLines())
+        .contains("it runs its shard as a spare again")
+        .noneMatch(line -> line.contains("goes back to the last checkpoint"));
+  }
+
+  @Test
   void aStandInThatLagsDeclinesNoWriteThatTheOtherSpareCanJudge() {
     NodeId first = Collections.min(shard().group().subList(1, 3));
     cluster.machine(roster(), first).process().orElseThrow().stallWorkers(4 * SECOND);

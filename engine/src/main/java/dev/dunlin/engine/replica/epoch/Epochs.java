@@ -204,7 +204,7 @@ public final class Epochs {
     isPromoted = true;
     timeline = timeline.restart(rosterNumber);
     Lead lead = inheritance.lead();
-    spares.resumed(copy, lead.resentAfter(), lead.firstLive());
+    spares.resumed(copy, lead.resentAfter(), lead.firstLive(), catalogHistory.current());
     // Until the term's first checkpoint some shard may be replaying, and lack the last owner's
     // rows.
     long cut = Math.max(keptAfter, copy.loadTarget());
@@ -252,7 +252,7 @@ public final class Epochs {
     }
     beginsAfter.accept(cut);
     finishedBefore = Math.max(cut, lead.finished());
-    spares.resumed(own, lead.resentAfter(), lead.firstLive());
+    spares.resumed(own, lead.resentAfter(), lead.firstLive(), log.openEpoch(own.id()));
     replay =
         new LogApplier(
             ring,
@@ -620,7 +620,7 @@ public final class Epochs {
     for (LocalShard localShard : localShards.owned()) {
       long resentAfter =
           found.neededAfter().values()[ring.indexOf(ring.shard(localShard.id()).first())];
-      spares.resumed(localShard, resentAfter, found.firstLive());
+      spares.resumed(localShard, resentAfter, found.firstLive(), found.firstLive());
     }
     begin(found);
     if (isActive) {

@@ -8,6 +8,7 @@ import dev.dunlin.core.ShardId;
  *
  * @param resentAfter in this term, rounds up to this epoch lack the shard's rows
  * @param firstLive the first epoch that no shard had closed when the term began
+ * @param finished the last epoch that the owner has finished, or 0 while it replays
  * @param diskBytesMax what the disks let one of its passes hold. A spare must flood no later
  * @param storedCut the last cut that the shard has on three nodes
  * @param shortages the bits of all that it, or a node for which it speaks, is short of

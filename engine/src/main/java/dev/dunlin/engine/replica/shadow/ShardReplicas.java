@@ -372,7 +372,8 @@ public final class ShardReplicas {
     }
     long cut = one.replica().localShard().loadTarget();
     long current = localShards.catalogHistory().current();
-    Lead lead = leadOf(shard).orElse(null);
+    // In an overload all owners are late, and asking for old rounds would only add to that.
+    Lead lead = leadOf(shard).filter(word -> word.finished() == 0).orElse(null);
     if (cut > lastRewoundTo
         && current > cut
         && lead != null
@@ -381,7 +382,7 @@ public final class ShardReplicas {
       environment
           .observer()
           .log(
-              "its copy of shard %d goes back to the last checkpoint, since its owner is late"
+              "its copy of shard %d goes back to the last checkpoint, since its owner replays"
                   .formatted(shard.number()));
       running.remove(shard);
       arrange(now);

@@ -60,6 +60,9 @@ public final class Spares {
 
   private final Map<NodeId, Long> restingUntilMillis = new HashMap<>();
 
+  /** For those that it has had to open, the first epoch that is no replay. */
+  private final Map<ShardId, Long> replaysUntil = new HashMap<>();
+
   private final Map<ShardId, Readings> readings = new HashMap<>();
   private @Nullable Placed placed;
 
@@ -85,6 +88,7 @@ public final class Spares {
             lead.routing() != ring.roster().routing()
                 || !ring.shard(lead.shard()).owner().equals(self));
     readings.keySet().retainAll(leads.keySet());
+    replaysUntil.keySet().retainAll(leads.keySet());
 
     needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
   }
@@ -168,7 +172,8 @@ public final class Spares {
   }
 
   /** An owned shard goes on in a new routing term. See {@link Lead}. */
-  public void resumed(LocalShard owned, long resentAfter, long firstLive) {
+  public void resumed(LocalShard owned, long resentAfter, long firstLive, long openEpoch) {
+    replaysUntil.put(owned.id(), owned.hasRun() ? 0 : openEpoch);
     lead(owned, resentAfter, firstLive, 0);
   }
 
@@ -177,7 +182,11 @@ public final class Spares {
     Lead last = leads.get(owned.id());
     if (last != null) {
 
-      lead(owned, last.resentAfter(), last.firstLive(), epoch);
+      lead(
+          owned,
+          last.resentAfter(),
+          last.firstLive(),
+          epoch + 1 < replaysUntil.getOrDefault(owned.id(), 0L) ? 0 : epoch);
     }
   }
 
