@@ -35,6 +35,9 @@ final class CallUsers {
   /** The operator itself. */
   record Own(List<Expr> expressions) implements User {}
 
+  /** Calls may be made anew while their users stay, and must not pile up. */
+  private static final int FOUND_MAX = 1 << 16;
+
   private final Map<Expr, List<User>> byCall = new HashMap<>();
 
   /** Hashing a call visits all of it. */
@@ -80,6 +83,9 @@ final class CallUsers {
 
   /** Empty for a call that is in none of their expressions. */
   List<User> of(Object call) {
+    if (found.size() >= FOUND_MAX) {
+      found.clear();
+    }
     return found.computeIfAbsent(call, _ -> byCall.getOrDefault((Expr) call, List.of()));
   }
 

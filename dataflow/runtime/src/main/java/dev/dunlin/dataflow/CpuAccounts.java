@@ -24,12 +24,16 @@ final class CpuAccounts {
   /** Less is not worth finding the users of an operator's calls, and stays with it. */
   private static final long CALLS_NANOS_MIN = 10_000_000;
 
+  /** The users of an operator's calls in one plan. To find them hashes each call whole. */
+  private record Found(Node node, Watchers watchers, CallUsers users) {}
+
   /** What an operator, or a view's last filter and projection, has been charged. */
   static final class Account {
     private long unsettledNanos;
     private long lastNanos;
     private long nanos;
     private double nanosPerSecond;
+    private @Nullable Found found;
 
     long nanos() {
       return nanos;
@@ -125,15 +129,26 @@ final class CpuAccounts {
     TimedCalls calls = source.timedCalls;
     source.timedCalls = null;
     if (calls == null || calls.totalNanos() < CALLS_NANOS_MIN) {
+      source.account.found = null;
       return;
     }
-    CallUsers users = new CallUsers(source.node, watchers, List.of());
+    CallUsers users = usersOf(source, watchers);
     calls.forEach((call, nanos) -> {
       // A call with no user was for a view that has gone, and the others must not pay for it.
       source.account.unsettledNanos -= nanos;
       List<CallUsers.User> sharers = users.of(call);
       sharers.forEach(user -> accountOf(user, source).unsettledNanos += nanos / sharers.size());
     });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each is the same object until it changes.
+  private static CallUsers usersOf(Running source, Watchers watchers) {
+    Found found = source.account.found;
+    if (found == null || found.node() != source.node || found.watchers() != watchers) {
+      found = new Found(source.node, watchers, new CallUsers(source.node, watchers, List.of()));
+      source.account.found = found;
+    }
+    return found.users();
   }
 
   private Account accountOf(CallUsers.User user, Running source) {
