@@ -44,6 +44,8 @@ One run of each had three nodes on four busy cores, at 20,000 payments a second.
 We sampled the workers in long turns. A step gave all its scanned rows to the new view at once, which took up to 1.7 s for the model. `ScannedRows` now gives them a few at a time, and the turn ends by its CPU time.
 To take lookups from inside an expression was only argued: the stores are then in the middle of a change.
 
+The charging of CPU time also hashed the whole model every 2 s, in one turn. That was 428 of the workers' 6,467 samples. It now keeps what it has found until the plan changes, and had 24 of 879 in a shorter run.
+
 ## What is left
 
 In a cluster whose owners are at most half of its members, the shards' answers prove too little, so an ordinary user's lookup waits for a new version.

@@ -7,7 +7,6 @@ An administrator and a user who may read only the view take turns, with `read_mo
 """
 
 import argparse
-import contextlib
 import multiprocessing
 import random
 import signal
@@ -74,8 +73,10 @@ def main() -> int:
 
         def define() -> None:
             score = model(options.trees, random.Random(options.seed))
-            with contextlib.suppress(Refused):
+            try:
                 nodes.sql(f"CREATE MATERIALIZED VIEW scored AS SELECT payment_id FROM payments WHERE {score} > 2")
+            except Refused as refusal:
+                print(f"  the model was refused: {refusal}")
             time.sleep(2)
 
         timed("warming up", lambda: time.sleep(options.seconds))
