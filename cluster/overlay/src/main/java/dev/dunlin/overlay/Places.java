@@ -32,6 +32,13 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
   private static final int USUAL_RADIX_MAX = 16;
 
   /**
+   * A relay sends all that its row has, three times over, and the round waits for that. So rows are
+   * no longer than this if the width allows, though that takes more messages. See
+   * journal/relays.md.
+   */
+  private static final int RELAYED_ROW_LENGTH = 8;
+
+  /**
    * The members in a shape with even radices. But if most machines have as many nodes, the first
    * hop stays inside a machine, where it costs no network and folds what leaves.
    */
@@ -64,7 +71,10 @@ public record Places(List<Integer> radices, List<NodeId> nodes) {
     Set<NodeId> placed = new HashSet<>();
     List<NodeId> owners = new ArrayList<>();
     shards.forEach(shard -> owners.add(placed.add(shard.owner()) ? shard.owner() : VACANT));
-    return inEvenHops(owners, List.of(), hopsOf(shards.size(), width));
+    int hops = hopsOf(shards.size(), width);
+    int rowLength = Math.max(RELAYED_ROW_LENGTH, Math.ceilDiv(shards.size(), width));
+    boolean hasShortRows = hops == 2 && rowLength * rowLength < shards.size();
+    return inEvenHops(owners, hasShortRows ? List.of(rowLength) : List.of(), hops);
   }
 
   private static Places inEvenHops(List<NodeId> inOrder, List<Integer> firstRadices, int hops) {

@@ -4,14 +4,17 @@ import dev.dunlin.core.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mends the trees where shards have spares, so that neither a lost message nor a runner that stops
@@ -21,6 +24,10 @@ import java.util.function.IntToLongFunction;
  * memory is short. One that has long lacked a part asks every runner of its source, and asks again
  * ever less often. An ask that comes too early is passed on: a spare may lack a part that only its
  * owner had got.
+ *
+ * <p>Most often the part is not lost, but waits in the queue of the asker's own machine, where more
+ * copies would make things worse. So a runner only says that it <em>has</em> the part. That word
+ * waits in the same queue, and the asker then <em>fetches</em> one copy of what it still lacks.
  *
  * <p>Only owners are sure to have every part in the end, so only they can say that one is
  * <em>gone</em>. The asker then gives the round up. If it is an owner that needs the round, it
@@ -39,6 +46,9 @@ final class Asks {
      * Whether it had by then heard that a mate has sent that. Earlier asks only show a slow round.
      */
     boolean isMateInDoubt;
+
+    /** What it has fetched since it last asked. */
+    final Set<ExchangeMessageName> fetched = new HashSet<>(0);
 
     /** When it first heard that a part is gone. */
     OptionalLong goneSinceMillis = OptionalLong.empty();
@@ -141,54 +151,89 @@ final class Asks {
     missed.clear();
     due.forEach(round -> collect(round, true, byRunner));
     byRunner.keySet().removeIf(runner -> !crew.isOwner(runner));
-    byRunner.forEach((runner, names) -> send(runner, ExchangeMessageName.ASK, names));
+    byRunner.forEach((runner, names) -> send(runner, ExchangeMessageName.FETCH, names));
   }
 
-  /** Another runner lacks these messages. */
-  void answer(NodeId asker, List<ExchangeMessageName> names) {
+  /** Another runner lacks these messages. Unless it fetches them, it is only told of them. */
+  void answer(NodeId asker, List<ExchangeMessageName> names, boolean isFetch) {
     dropOld();
     List<ExchangeMessageName> gone = new ArrayList<>();
+    List<ExchangeMessageName> had = new ArrayList<>();
     for (ExchangeMessageName name : names) {
-      if (station.hosts(name.from(), name.hop())) {
-        Round round = rounds.open(name.route(), name.epoch());
-        if (round == null
-            || !answer(asker, round, station.stop(round, name.from(), name.hop()), name.to())) {
+      if (!station.hosts(name.from(), name.hop())) {
+        continue;
+      }
+      Round round = rounds.open(name.route(), name.epoch());
+      if (round == null) {
+        gone.add(name);
+        continue;
+      }
+      Stop stop = station.stop(round, name.from(), name.hop());
+      Outgoing outgoing = round.outgoing(stop);
+      if (outgoing == null) {
+        if (!await(asker, round, stop)) {
           gone.add(name);
         }
+      } else if (outgoing.isHeld() && !round.isSentByMate(stop)) {
+        release.accept(outgoing);
+      } else if (isFetch) {
+        give(outgoing, new Outgoing.Fetcher(asker, name.to()));
+      } else {
+        had.add(name);
       }
+    }
+    if (!had.isEmpty()) {
+      send(asker, ExchangeMessageName.HAVE, had);
     }
     if (!gone.isEmpty() && !crew.isSpare()) {
       send(asker, ExchangeMessageName.GONE, gone);
     }
   }
 
-  /** Returns false if it will never have the message. */
-  private boolean answer(NodeId asker, Round round, Stop stop, int to) {
-    Outgoing outgoing = round.outgoing(stop);
-    if (outgoing == null) {
-      if (round.asks.isGivenUp || isNeverSent(round, stop)) {
-        return false;
+  private void give(Outgoing outgoing, Outgoing.Fetcher fetcher) {
+    if (outgoing.isHeld()) {
+      outgoing.fetchers.add(fetcher);
+      release.accept(outgoing);
+    } else if (outgoing.isPacked()) {
+      outgoing
+          .messageFor(fetcher.place())
+          .ifPresent(message -> out.send(fetcher.runner(), message));
+    } else if (!outgoing.fetchers.isEmpty()) {
+      outgoing.fetchers.add(fetcher);
+    }
+  }
+
+  /** Another runner has these messages. */
+  void noteOffered(NodeId sender, List<ExchangeMessageName> names) {
+    List<ExchangeMessageName> wanted = new ArrayList<>();
+    for (ExchangeMessageName name : names) {
+      Round round = roundThatLacks(name);
+      if (round != null && round.asks.fetched.add(name)) {
+        wanted.add(name);
       }
-      if (round.isWide && !stop.isWide) {
-        out.send(
-            asker,
-            out.seal(
-                ExchangeMessageName.of(round, crew.routing, ExchangeMessageName.WIDEN, 0, 0)
-                    ::write));
-        return true;
-      }
-      round.asks.isAwaited = true;
-      round.asks.isMateInDoubt |= round.isSentByMate(stop);
-      if (pending.add(round)) {
-        round.asks.dueAtMillis = Long.MIN_VALUE;
-        setTimer();
-      }
+    }
+    if (!wanted.isEmpty()) {
+      send(sender, ExchangeMessageName.FETCH, wanted);
+    }
+  }
+
+  /** Takes an ask for a hop that it has yet to gather. Returns false if it never will. */
+  private boolean await(NodeId asker, Round round, Stop stop) {
+    if (round.asks.isGivenUp || isNeverSent(round, stop)) {
+      return false;
+    }
+    if (round.isWide && !stop.isWide) {
+      out.send(
+          asker,
+          out.seal(
+              ExchangeMessageName.of(round, crew.routing, ExchangeMessageName.WIDEN, 0, 0)::write));
       return true;
     }
-    if (outgoing.isHeld()) {
-      release.accept(outgoing);
-    } else {
-      outgoing.messageFor(to).ifPresent(message -> out.send(asker, message));
+    round.asks.isAwaited = true;
+    round.asks.isMateInDoubt |= round.isSentByMate(stop);
+    if (pending.add(round)) {
+      round.asks.dueAtMillis = Long.MIN_VALUE;
+      setTimer();
     }
     return true;
   }
@@ -200,21 +245,23 @@ final class Asks {
   /** The owner of their source will never send these messages. */
   void noteGone(NodeId sender, List<ExchangeMessageName> names) {
     if (crew.isOwner(sender)) {
-      names.forEach(this::noteGone);
+      for (ExchangeMessageName name : names) {
+        Optional.ofNullable(roundThatLacks(name)).ifPresent(this::giveUp);
+      }
     }
   }
 
-  private void noteGone(ExchangeMessageName name) {
+  private @Nullable Round roundThatLacks(ExchangeMessageName name) {
     Round round =
         station.hosts(name.to(), name.hop()) ? rounds.open(name.route(), name.epoch()) : null;
     if (round == null || !pending.contains(round)) {
-      return;
+      return null;
     }
     Stop stop = station.stop(round, name.to(), name.hop());
     int index = stop.sourceIndex(name.from());
-    if (stop.isWide == round.isWide && index >= 0 && !round.cover(stop).has(index)) {
-      giveUp(round);
-    }
+    return stop.isWide == round.isWide && index >= 0 && !round.cover(stop).has(index)
+        ? round
+        : null;
   }
 
   private void giveUp(Round round) {
@@ -262,6 +309,7 @@ final class Asks {
   /** Names what the first hop lacks that lacks anything of use. Later ones may only be waiting. */
   private void collect(
       Round round, boolean ofAllHops, Map<NodeId, List<ExchangeMessageName>> byRunner) {
+    round.asks.fetched.clear();
     int lackingHop = Integer.MAX_VALUE;
     for (Stop stop : station.stopsOf(round)) {
       if ((stop.hop > lackingHop && !ofAllHops) || !isOfUse(round, stop)) {

@@ -25,6 +25,12 @@ record ExchangeMessageName(int route, long epoch, long routing, int hop, int fro
   /** The round has begun. See {@link Calls}. */
   static final int CALL = -4;
 
+  /** A list of the names follows that its sender was asked for, and could send. */
+  static final int HAVE = -5;
+
+  /** A list of the names follows that the receiver is to send. */
+  static final int FETCH = -6;
+
   static ExchangeMessageName of(Round round, long routing, int hop, int from, int to) {
     return new ExchangeMessageName(round.route(), round.epoch(), routing, hop, from, to);
   }

@@ -2,6 +2,8 @@ package dev.dunlin.tree;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.core.NodeId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -27,6 +29,12 @@ final class Outgoing {
 
   private long bytes;
 
+  /** A runner that wants the message for its place. */
+  record Fetcher(NodeId runner, int place) {}
+
+  /** If it is being packed for some runners alone, those. */
+  final List<Fetcher> fetchers = new ArrayList<>(0);
+
   /**
    * On the way up to a relay, all its rows again, once it is packed. They share a message's bytes.
    */
@@ -49,6 +57,10 @@ final class Outgoing {
     return rows != null;
   }
 
+  boolean isPacked() {
+    return messages.length > 0;
+  }
+
   Supplier<List<LaneRows>> takeRows() {
     Supplier<List<LaneRows>> taken = requireNonNull(rows);
     rows = null;
@@ -58,6 +70,7 @@ final class Outgoing {
   /** It was not packed after all. */
   void putBack(List<LaneRows> lanes) {
     rows = () -> lanes;
+    fetchers.clear();
   }
 
   void keep(byte[][] packed) {

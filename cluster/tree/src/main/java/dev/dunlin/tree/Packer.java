@@ -53,7 +53,8 @@ final class Packer {
   /** Makes a hop's exchange messages, and returns what sends them. */
   Runnable pack(Outgoing outgoing, List<LaneRows> lanes) {
     Stop stop = outgoing.stop;
-    List<Runnable> sends = new ArrayList<>();
+    List<Integer> ways = new ArrayList<>();
+    List<Runnable> arrivals = new ArrayList<>();
     int wayCount = stop.ways.length;
     byte[][] messages = new byte[wayCount][];
     try (Scatter scatter = Scatter.borrow(wayCount)) {
@@ -66,7 +67,14 @@ final class Packer {
       for (int step = 1; step <= wayCount; step++) {
         int way = (stop.ownWay + step) % wayCount;
         if (stop.ways[way] != Paths.NOWHERE) {
-          sends.add(packWay(outgoing, way, split, messages));
+          ways.add(way);
+          boolean isHosted = station.hosts(stop.ways[way], stop.hop);
+          if (hasSpares || !isHosted) {
+            messages[way] = seal(outgoing, way, split);
+          }
+          if (isHosted) {
+            arrivals.add(arrival(outgoing, way, split));
+          }
         }
       }
     }
@@ -76,35 +84,47 @@ final class Packer {
         outgoing.round.shrinkOwnTo(outgoing.encoded);
         listener.kept(outgoing.round);
       }
-      sends.forEach(Runnable::run);
+      if (outgoing.fetchers.isEmpty()) {
+        sendToAll(stop, ways, messages);
+      }
+      for (Outgoing.Fetcher fetcher : outgoing.fetchers) {
+        outgoing
+            .messageFor(fetcher.place())
+            .ifPresent(message -> out.send(fetcher.runner(), message));
+      }
+      arrivals.forEach(Runnable::run);
     };
   }
 
-  private Runnable packWay(Outgoing outgoing, int way, Split split, byte[][] messages) {
-    Stop stop = outgoing.stop;
-    int next = stop.ways[way];
-    if (!station.hosts(next, stop.hop)) {
-      messages[way] = seal(outgoing, way, split);
-      return () -> {
-        out.send(crew.ownerAt(next), messages[way]);
-        sendIfFed(crew.sparesAt(next), messages[way]);
-      };
+  /** A relay's messages take a while to leave its machine, so those for owners go first. */
+  private void sendToAll(Stop stop, List<Integer> ways, byte[][] messages) {
+    for (int way : ways) {
+      if (!station.hosts(stop.ways[way], stop.hop)) {
+        out.send(crew.ownerAt(stop.ways[way]), messages[way]);
+      }
     }
     if (hasSpares) {
-      messages[way] = seal(outgoing, way, split);
+      for (int way : ways) {
+        int next = stop.ways[way];
+        sendIfFed(
+            station.hosts(next, stop.hop) ? crew.othersAt(next) : crew.sparesAt(next),
+            messages[way]);
+      }
     }
+  }
+
+  /** Returns what takes the part of a way that ends at this runner. */
+  private Runnable arrival(Outgoing outgoing, int way, Split split) {
+    Stop stop = outgoing.stop;
+    int next = stop.ways[way];
     Part own =
         next == stop.place
             ? Part.of(split.ownFragments())
             : partOf(
                 crew.self, stop, new WireReader(WireWriter.encode(to -> split.write(way, to))));
-    return () -> {
-      if (hasSpares) {
-        sendIfFed(crew.othersAt(next), messages[way]);
-      }
-      listener.arrive(
-          outgoing.round, station.stop(outgoing.round, next, stop.hop), stop.place, own);
-    };
+    return () ->
+        listener.arrive(
+            outgoing.round, station.stop(outgoing.round, next, stop.hop), stop.place, own);
   }
 
   private void sendIfFed(List<NodeId> runners, byte[] message) {

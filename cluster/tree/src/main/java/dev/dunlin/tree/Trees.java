@@ -273,13 +273,14 @@ public final class Trees {
       return;
     }
     switch (name.hop()) {
-      case ExchangeMessageName.ASK -> {
+      case ExchangeMessageName.ASK, ExchangeMessageName.FETCH -> {
         List<ExchangeMessageName> names = readNames(message);
         names.stream()
             .filter(asked -> station.hasRelays() && station.hosts(asked.from(), asked.hop()))
             .forEach(asked -> heed(asked, round -> follow(round, asked.hop(), asked.to())));
-        asks.answer(from, names);
+        asks.answer(from, names, name.hop() == ExchangeMessageName.FETCH);
       }
+      case ExchangeMessageName.HAVE -> asks.noteOffered(from, readNames(message));
       case ExchangeMessageName.GONE -> asks.noteGone(from, readNames(message));
       case ExchangeMessageName.WIDEN ->
           heed(

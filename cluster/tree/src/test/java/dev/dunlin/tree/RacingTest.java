@@ -195,6 +195,39 @@ class RacingTest {
         .hasSize(1);
   }
 
+  /** All that is for one runner waits for a second, as in the queue of a starved machine. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aRunnerWhoseMessagesAreOnlyLateCausesNoSecondCopy(int place) {
+    Forest forest = new Forest(rosterOf(4));
+    NodeId slow = forest.roster.shards().get(place).group().getLast();
+    List<Forest.Message> queued = new ArrayList<>();
+    forest.isLost = message -> message.to().equals(slow) && queued.add(message);
+    runRound(forest, runner -> forest.owners().contains(runner));
+    forest.drain(random);
+    forest
+        .roster
+        .shards()
+        .forEach(shard ->
+            shard
+                .group()
+                .forEach(runner -> forest.trees.get(runner).send(shard.id(), 0, 1, List.of())));
+    forest.runFor(1_000, random);
+    forest.isLost = _ -> false;
+    queued.forEach(forest::receive);
+    forest.runFor(1_000, random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    assertThat(
+            forest.sent.stream()
+                .filter(message -> !message.from().equals(slow))
+                .map(message ->
+                    Map.entry(
+                        message.to(), ExchangeMessageName.read(new WireReader(message.bytes()))))
+                .filter(sent -> sent.getValue().hop() >= 0))
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void relaysCarryASmallRoundInAFewMessagesForEachShard() {
     Forest forest = new Forest(rosterOf(798, 32));
@@ -202,8 +235,8 @@ class RacingTest {
     forest.runFor(200, random);
 
     requireDelivered(forest, forest.trees.keySet());
-    // The wide paths take 97.
-    assertThat(forest.sent).hasSizeLessThan(12 * forest.owners().size());
+    // The wide paths take 115.
+    assertThat(forest.sent).hasSizeLessThan(19 * forest.owners().size());
   }
 
   @Test

@@ -28,7 +28,7 @@ public record Memory(
   private static final long FIXED_BYTES = 64L << 20;
 
   /** A relay needs tens of milliseconds to pass so much on. */
-  private static final long RELAYED_BYTES_MAX = 24 << 20;
+  private static final long RELAYED_BYTES_MAX = 12 << 20;
 
   public Memory(long heapBytes, BooleanSupplier isNearlyFull) {
     this(heapBytes, isNearlyFull, () -> 1);

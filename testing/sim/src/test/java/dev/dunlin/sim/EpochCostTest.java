@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * fifteen links for a node. The usual width gives those clusters two hops, and relays.
  */
 @ParameterizedClass
-@CsvSource({"1, 6, 60", "3, 6, 65", "3, 32, 32"})
+@CsvSource({"1, 6, 60", "3, 6, 65", "3, 32, 34"})
 class EpochCostTest {
   private static final int NODES = Integer.getInteger("nodes", 216);
 
