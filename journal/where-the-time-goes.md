@@ -292,3 +292,10 @@ The run was as above, with `--scenario churn --change-every 5s`, a shorter warm-
 **The faults hardly showed.** The p50, p99 and p99.9 were 334, 773 and 1,114 ms, with nothing refused and right answers. The last subscriber's p99 in the worst 5 s was 821 ms in the starving, 943 in the freeze and 1,039 in the kill. It was 1,697 while the killed nodes caught up.
 
 So the usual case is now the limit. The median machine was 68% busy, which made epochs 167 ms long, and an epoch then took 170 ms. A node used 0.48 cores, and the tunnel about 0.9 for each machine. One replace took 113 s, where the median was 3.7.
+
+`904fef2de` adds the relays, and ran with lower limits on inlining, on other machines, with seeds 70341 to 70343. It had 332, 848 and 1,180 ms, with nothing refused and right answers. So no gain showed, but machines differ too much between runs to say more.
+A node used 0.52 to 0.58 cores. Every epoch waited about 45 ms for the slowest leader's close, mostly on one machine with slow cores. One step of a build took 3.3 s on the worker of one shard, on all three of its runners.
+
+## The question for 800 nodes, again
+
+Do 800 nodes now hold the load, and what does the kill cost? The run has only one replace, at the kill, since large steps of builds are known to stall it. The machines are as before.
