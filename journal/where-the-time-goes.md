@@ -299,3 +299,19 @@ A node used 0.52 to 0.58 cores. Every epoch waited about 45 ms for the slowest l
 ## The question for 800 nodes, again
 
 Do 800 nodes now hold the load, and what does the kill cost? The run has only one replace, at the kill, since large steps of builds are known to stall it. The machines are as before.
+
+## What the 800 showed this time
+
+**They fell behind again, before the kill,** so the answers were not checked. This was `b7b42fbd4`, with the steady scenario and seeds 70351 to 70353. No sound node was voted out, and no routing term began.
+Results were 1.3 to 4.4 s late for 90 s at the full rate. Then writes were refused, and the lag had grown to 76 s when we ended the run.
+
+| ms since the first close began | half | 90% | last |
+|---|---|---|---|
+| the close is committed, and the writes are sent | 20 | 43 | **382** |
+| they have arrived | 359 | 385 | 454 |
+| the last changes have reached the hosts | 767 | 777 | 987 |
+
+Epochs were 372 ms apart. The median machine was 49% idle, and a node used 0.33 to 0.35 cores. Five machines, whose hosts took 25 to 35% of them, had 86% of the tails.
+
+1. **Their leaders kept the lead.** Their closes took 600 to 1,500 ms to commit, for minutes. The trigger of a takeover adapts to a shard's own past, and the spares were not ahead, since they wait for that log.
+2. **The network was the short resource, as far as we can tell.** A machine's tunnel is two single threads, which took 82% and 73% of a core on the one sound machine that we looked at. The median round trip was 4 ms, and 39 on the worst machine. So bytes matter more than we had thought.

@@ -87,6 +87,7 @@ final class S3Place implements Place {
             .overrideConfiguration(overrides ->
                 overrides
                     .defaultProfileFile(ProfileFile.aggregator().build())
+                    .addExecutionInterceptor(new WholeAnswers())
                     .retryStrategy(retries()))
             // Many stores refuse the SDK's trailing checksums, and the manifest has our own.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
