@@ -249,6 +249,12 @@
         <artifactId>kafka-clients</artifactId>
         <version>${kafka.version}</version>
       </dependency>
+      <!-- The links' compression. The Kafka client brings the same library. -->
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
+      </dependency>
       <!-- Maven picks versions anew in each module. The package needs those that the command's manifest names. -->
       <dependency>
         <groupId>org.slf4j</groupId>

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * A node's links to its peers. Each carries one lane's messages one way, in order and once, and is
@@ -72,6 +73,7 @@ final class Links implements Environment.Network, OutLink.Listener {
   private final Receiver receiver;
   private final Map<TrafficClass, Map<String, OutLink>> outgoing = new HashMap<>();
   private final LinkBudget budget;
+  private final Compression compression;
 
   /** The newest connection of each link that leads here, by the link's id. */
   private final Map<Long, InLink> incoming = new HashMap<>();
@@ -90,6 +92,7 @@ final class Links implements Environment.Network, OutLink.Listener {
       Optional<Tls> tls,
       LoopThread eventLoop,
       Limits limits,
+      BooleanSupplier compresses,
       Receiver receiver) {
     this.address = address;
     this.cluster = cluster;
@@ -98,6 +101,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     this.limits = limits;
     this.receiver = receiver;
     budget = limits.budget();
+    compression = new Compression(compresses);
     eventLoop.schedule(limits.sweepMillis(), this::sweep);
   }
 
@@ -135,6 +139,7 @@ final class Links implements Environment.Network, OutLink.Listener {
           new OutLink(
               new Greeting.Link(address, to, cluster, trafficClass, id, 0),
               tls,
+              compression,
               eventLoop,
               this,
               budget);
@@ -266,6 +271,7 @@ final class Links implements Environment.Network, OutLink.Listener {
   private void flush() {
     unflushed.forEach(OutLink::flush);
     unflushed.clear();
+    compression.forget();
   }
 
   /** Waits are counted in sweeps, so that this node's own pause is not held against its peers. */
@@ -275,8 +281,8 @@ final class Links implements Environment.Network, OutLink.Listener {
     for (Map<String, OutLink> links : outgoing.values()) {
       List.copyOf(links.values()).forEach(link -> link.sweep(limits.idleSweeps()));
     }
+    compression.forget();
     long now = eventLoop.nowMillis();
-
     noticedAtMillis.values().removeIf(millis -> now - millis > NOTICE_MILLIS);
     eventLoop.schedule(limits.sweepMillis(), this::sweep);
   }

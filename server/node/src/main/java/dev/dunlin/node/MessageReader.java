@@ -5,12 +5,16 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a link's bytes into messages, each a length of 4 bytes and then that many. */
+/**
+ * Cuts a link's bytes into messages, each a length of 4 bytes and then that many. The length's top
+ * bit says that they are {@linkplain Compression compressed}.
+ */
 final class MessageReader {
   private static final int FIRST_BYTES_MAX = 8 << 20;
 
   private int headerBytes;
   private int length;
+  private boolean isCompressed;
   private byte @Nullable [] message;
   private int filled;
 
@@ -23,7 +27,9 @@ final class MessageReader {
         }
         length = length << Byte.SIZE | in.readUnsignedByte();
       }
-      if (length < 0 || length > bytesMax) {
+      isCompressed = (length & Compression.FLAG) != 0;
+      length &= ~Compression.FLAG;
+      if (length > (isCompressed ? Math.min(bytesMax, Compression.BYTES_MAX) : bytesMax)) {
         throw new MalformedException("a message of " + length + " bytes");
       }
       // A damaged length must not take memory that no bytes come to fill.
@@ -42,6 +48,6 @@ final class MessageReader {
     message = null;
     headerBytes = 0;
     filled = 0;
-    return whole;
+    return isCompressed ? Compression.expand(whole, bytesMax) : whole;
   }
 }

@@ -3,6 +3,7 @@ package dev.dunlin.node;
 import dev.dunlin.engine.api.SendWindow;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a link's messages into one connection's bytes, for a {@link MessageReader}. They leave in
@@ -12,25 +13,35 @@ import io.netty.buffer.ByteBufAllocator;
 final class MessageWriter {
   private static final int FRAME_BYTES_MAX = 256 << 10;
 
-  /** How much of the next message has left, or -1 if not even its length has. */
-  private int sent = -1;
+  private final Compression compression;
+
+  /** The next message as it travels, or null if not even its length has left. */
+  private byte @Nullable [] body;
+
+  private int sent;
+
+  MessageWriter(Compression compression) {
+    this.compression = compression;
+  }
 
   ByteBuf nextFrame(SendWindow window, ByteBufAllocator allocator) {
     long bytes = window.unsentBytes() + (long) Integer.BYTES * window.unsentCount();
     ByteBuf frame = allocator.ioBuffer((int) Math.min(bytes, FRAME_BYTES_MAX));
     for (byte[] message = window.nextUnsent();
-        message != null && frame.writableBytes() >= (sent < 0 ? Integer.BYTES : 1);
+        message != null && frame.writableBytes() >= (body == null ? Integer.BYTES : 1);
         message = window.nextUnsent()) {
-      if (sent < 0) {
-        frame.writeInt(message.length);
+      if (body == null) {
+        byte[] compressed = compression.compress(message);
+        body = compressed == null ? message : compressed;
+        frame.writeInt(body.length | (compressed == null ? 0 : Compression.FLAG));
         sent = 0;
       }
-      int count = Math.min(frame.writableBytes(), message.length - sent);
-      frame.writeBytes(message, sent, count);
+      int count = Math.min(frame.writableBytes(), body.length - sent);
+      frame.writeBytes(body, sent, count);
       sent += count;
-      if (sent == message.length) {
+      if (sent == body.length) {
         var _ = window.markSent();
-        sent = -1;
+        body = null;
       }
     }
     return frame;

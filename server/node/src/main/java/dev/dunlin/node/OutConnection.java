@@ -39,13 +39,18 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
   private final LoopThread eventLoop;
   private final Listener listener;
   private final MessageReader reader = new MessageReader();
-  private final MessageWriter writer = new MessageWriter();
+  private final MessageWriter writer;
   private @Nullable Channel channel;
   private boolean isWelcomed;
   private boolean isClosed;
 
   OutConnection(
-      Greeting.Link greeting, Optional<Tls> tls, LoopThread eventLoop, Listener listener) {
+      Greeting.Link greeting,
+      Optional<Tls> tls,
+      Compression compression,
+      LoopThread eventLoop,
+      Listener listener) {
+    writer = new MessageWriter(compression);
     this.greeting = greeting;
     this.tls = tls;
     this.eventLoop = eventLoop;

@@ -31,6 +31,7 @@ final class OutLink implements OutConnection.Listener {
 
   private final Greeting.Link greeting;
   private final Optional<Tls> tls;
+  private final Compression compression;
   private final LoopThread eventLoop;
   private final Listener listener;
   private final SendWindow window = new SendWindow();
@@ -46,11 +47,13 @@ final class OutLink implements OutConnection.Listener {
   OutLink(
       Greeting.Link greeting,
       Optional<Tls> tls,
+      Compression compression,
       LoopThread eventLoop,
       Listener listener,
       LinkBudget budget) {
     this.greeting = greeting;
     this.tls = tls;
+    this.compression = compression;
     this.eventLoop = eventLoop;
     this.listener = listener;
     share = budget.new Share(greeting.to(), window);
@@ -71,7 +74,9 @@ final class OutLink implements OutConnection.Listener {
 
   void dial() {
     if (!hasEnded) {
-      connection = new OutConnection(greeting.resumingAt(window.confirmed()), tls, eventLoop, this);
+      connection =
+          new OutConnection(
+              greeting.resumingAt(window.confirmed()), tls, compression, eventLoop, this);
       connection.dial();
     }
   }

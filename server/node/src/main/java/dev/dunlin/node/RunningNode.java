@@ -392,7 +392,8 @@ public final class RunningNode implements AutoCloseable {
     int dataThreadCount = LinkRouter.dataThreadCount(options.cores());
     Links.Limits limits = Links.Limits.within(memory, 1 + Math.max(1, dataThreadCount));
     BiFunction<LoopThread, Links.Receiver, Links> newLinks =
-        (loop, receiver) -> new Links(address, cluster, tls, loop, limits, receiver);
+        (loop, receiver) ->
+            new Links(address, cluster, tls, loop, limits, this::hasSpares, receiver);
     Function<String, LinkRouter.Carrier> newThread =
         name -> {
           LinkThread thread = keep(new LinkThread(name, eventLoop, new ToEngine(false), newLinks));
@@ -413,9 +414,19 @@ public final class RunningNode implements AutoCloseable {
             tls,
             membershipThread,
             Links.Limits.within(memory, 1),
+            // Long pings are padded to find a way that loses full packets, so they must stay long.
+            () -> false,
             new ToEngine(true)),
         newThread.apply("bulk-links"),
         List.copyOf(data));
+  }
+
+  /**
+   * With spares, a row crosses the network about ten times, and links compress what they send.
+   * Without, it crosses once or twice, and the CPU is worth more than the bytes.
+   */
+  private boolean hasSpares() {
+    return engine.state() == Future.State.SUCCESS && database().status().roster().hasGuests();
   }
 
   private <T extends AutoCloseable> T keep(T part) {

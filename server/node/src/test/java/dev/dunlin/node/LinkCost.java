@@ -67,7 +67,8 @@ final class LinkCost implements Links.Receiver {
   }
 
   private Links links(Optional<Tls> tls, LoopThread eventLoop) {
-    return new Links(address.toString(), Peer.CLUSTER, tls, eventLoop, Peer.PATIENT, this);
+    return new Links(
+        address.toString(), Peer.CLUSTER, tls, eventLoop, Peer.PATIENT, () -> false, this);
   }
 
   /** A round puts one message on each link, so each is a frame of its own. */

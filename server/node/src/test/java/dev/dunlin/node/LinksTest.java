@@ -103,6 +103,39 @@ class LinksTest {
   }
 
   @Test
+  void compressedMessagesSurviveCutsAtAnyByte() throws Exception {
+    long seed = 6;
+    Random random = new Random(seed);
+    List<byte[]> messages = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      messages.add(
+          CompressionTest.compressible(1 + random.nextInt(1 << random.nextInt(19)), random));
+    }
+    Address behindProxy = addresses.get(2);
+    try (CuttingProxy proxy = new CuttingProxy(there, behindProxy, random, 600_000);
+        Peer sender = peer(here, Peer.PATIENT);
+        Peer receiver = new Peer(there, behindProxy, Peer.PATIENT, _ -> {})) {
+      messages.forEach(message -> sender.send(there, message));
+      for (byte[] message : messages) {
+        assertThat(receiver.next()).as("seed " + seed).isEqualTo(ByteBuffer.wrap(message));
+      }
+      assertThat(proxy.connections()).isGreaterThan(5);
+    }
+  }
+
+  @Test
+  void aRepetitiveMessageTravelsInFewerBytes() throws Exception {
+    try (ServerSocket server = listen();
+        Peer sender = peer(here, Peer.PATIENT)) {
+      sender.send(there, new byte[100_000]);
+      try (Socket link = welcome(server, TrafficClass.DATA)) {
+        int header = new DataInputStream(link.getInputStream()).readInt();
+        assertThat(header ^ Compression.FLAG).isBetween(1, 100);
+      }
+    }
+  }
+
+  @Test
   void aSilentConnectionIsReplacedAndOnlyWhatIsMissingIsSentAgain() throws Exception {
     try (ServerSocket server = listen();
         Peer sender = peer(here, Peer.limits(1 << 20, 500, 60))) {

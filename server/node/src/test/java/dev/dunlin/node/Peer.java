@@ -39,7 +39,9 @@ final class Peer implements Links.Receiver, AutoCloseable {
   }
 
   Peer(Address address, Address listen, Links.Limits limits, Consumer<ClientConnection> clients) {
-    links = new Links(address.toString(), CLUSTER, Optional.empty(), eventLoop, limits, this);
+    links =
+        new Links(
+            address.toString(), CLUSTER, Optional.empty(), eventLoop, limits, () -> true, this);
     linkListener =
         new LinkListener(
             listen, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));
