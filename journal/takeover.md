@@ -135,7 +135,7 @@ No seed failed, so only the scripted cases are known to catch a broken rule. Abo
 
 ## What is left
 
-1. **Reads, commits and other direct requests** wait for a stalled owner, also one that only relays them. Only the names of keyed writes take a detour. Kafka's records are direct writes, so they are next.
+1. **Reads, commits and other direct requests** wait for a stalled owner, also one that only relays them. Only the names of keyed writes, lookups by key and missed changes take a detour. Kafka's records are direct writes, so they are next.
    A stand-in has the rows to judge any piece, and `Detours` shows the way there and back. Pieces can be sent twice, but their order against a session's later writes must be kept.
 2. **Builds, definitions and checkpoints** wait for the owner. So do the guests that are not its spares.
 3. **A resting spare takes nothing over.** On crowded machines, where stalls are likeliest, that may be both.

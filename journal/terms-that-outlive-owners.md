@@ -77,6 +77,8 @@ Over runs before and after that first fix, the p99 was 205 to 490 ms when quiet,
 
 ## What is left
 
+[Later work](deaths-and-returns.md) removed most causes of a routing term, and lets a former owner have its shard back.
+
 1. **The handshake still waits for every owner.** It is needed after a split, a cold start, or a promotion that fails. An owner that stalls just then holds everybody up until it is voted out.
 2. **A stalled owner costs its senders memory** until it is voted out. Leaving its messages out would be safe, since it can ask. But in a large backfill they would often be gone by then, and that takes a routing term.
 3. **An owner that hands over starts again** as a new spare, and so does a spare that falls behind, with empty caches.

@@ -13,4 +13,4 @@
 
 **Test.** `NeedlessTermTest` has one for each. The run on real nodes was not repeated with this fix.
 
-**What is left.** An owner that dies during another shard's replay can still begin a term. So can a move to a spare that rests.
+**Later.** A promoted spare [sends the old epochs too](../deaths-and-returns.md), and a move waits for a spare that runs.

@@ -10,7 +10,9 @@ import dev.dunlin.overlay.Placement;
  * How a node paces itself. Nodes of one cluster may differ in these, and no answer depends on them.
  *
  * @param epochMillis the least time for which an epoch with inputs stays open, or {@link #BY_SIZE}
- * @param checkpointMillis the least time between checkpoints while inputs flow
+ * @param checkpointMillis the least time between checkpoints while inputs flow. Without spares, 600
+ *     takes about 40% off a failover. It is not the default, since it costs up to a fifth more CPU.
+ *     Use it where cores are idle. See journal/deaths-and-returns.md
  * @param catalogSnapshotBytesMin the least size of the definitions and build steps that checkpoints
  *     keep, before they keep the outcome instead
  * @param logQuorum the {@link Placement#LOG_QUORUM} of the rosters that this node proposes

@@ -10,7 +10,14 @@ final class Spread {
   private static final double SHARD_BYTES_PER_MILLI_MIN = 10_000;
 
   private static final long MILLIS_MAX = 1200;
-  private static final double SHARE_OF_INTERVAL = 0.6;
+
+  /**
+   * The next cut waits until this one is safe, so a spread that took most of a short interval would
+   * lengthen that. It leaves this much free, but for a small share.
+   */
+  private static final long FREE_MILLIS = 800;
+
+  private static final double SHARE_OF_INTERVAL_MIN = 0.1;
 
   private long ownedCount;
   private long followedCount;
@@ -26,10 +33,10 @@ final class Spread {
   /** Cuts come sooner in a replay, or when memory is tight, and are then wanted sooner too. */
   void noteCut(long cut, long nowMillis) {
     if (cut > lastCut) {
-      millis =
-          lastCut == 0
-              ? 0
-              : Math.min(MILLIS_MAX, SHARE_OF_INTERVAL * (double) (nowMillis - lastCutAtMillis));
+      double intervalMillis = (double) (nowMillis - lastCutAtMillis);
+      double wantedMillis =
+          Math.max(SHARE_OF_INTERVAL_MIN * intervalMillis, intervalMillis - FREE_MILLIS);
+      millis = lastCut == 0 ? 0 : Math.min(MILLIS_MAX, wantedMillis);
       lastCut = cut;
       lastCutAtMillis = nowMillis;
     }

@@ -10,7 +10,8 @@ class SpreadTest {
   @CsvSource({
     "2000, 1000000000, 1200",
     "60000, 1000000000, 1200",
-    "500, 1000000000, 300",
+    "1200, 1000000000, 400",
+    "500, 1000000000, 50",
     "2000, 10000, 8"
   })
   void savesAndCopiesEndTogetherAndBeforeTheNextCut(
