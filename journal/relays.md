@@ -23,15 +23,16 @@ Frames are counted for each shard and round among 266 shards, with each sender's
 | option | frames | hops | verdict |
 |---|---|---|---|
 | The grid of 7 × 7 × 6 | 57 | 3 | What we had |
-| A grid of 17 × 16 | 97 | 2 | Kept for large rounds. It has the relays' links, so none has to be opened for them |
+| A grid of two hops | 97 to 115 | 2 | Kept for large rounds. It has the relays' links, so none has to be opened for them |
 | Only owners exchange, and each passes the result to its spares | 19 | 4 | Argued. A spare cannot tell a stalled owner from a slow round, and among 266 owners some are always collecting garbage |
 | One relay for all | 8 | 2 | Argued. It would pass on 12 MB three times in each round |
-| **One relay for each row, in turns** | **11** | 3 | Built. It passes on about 0.7 MB |
+| One relay for each row of 17, in turns | 11 | 3 | Built first. It passes on about 0.7 MB, [which took too long](#what-real-machines-showed) |
+| **The same with rows of 9** | **18** | 3 | Built |
 | The same with fixed relays | 11 | 3 | Argued. Fewer links, but 16 nodes would need a third of a core more than the rest |
 
 ## Choices
 
-**Large rounds fall back on the grid.** A backfill's step or a flood would put 17 shards' rows on one node. We looked for a way to agree on the paths beforehand, and found none: the runners of a shard choose rows or partial sums each for itself, so they differ on the size.
+**Large rounds fall back on the grid.** A backfill's step or a flood would put a whole row's rows on one node. We looked for a way to agree on the paths beforehand, and found none: the runners of a shard choose rows or partial sums each for itself, so they differ on the size.
 So both ways carry the whole round, and nobody has to agree. A shard with a large part just begins on the grid, and its messages draw the others in.
 
 **Relays call.** On the grid, the first hop of a barrier told a shard's neighbours to close. With relays an idle shard would hear nothing, and would close after 1 to 3 s. The calls cost about half a round's frames in each epoch.
@@ -50,8 +51,9 @@ An owner's round used to wait for its own part, since that part never left the n
 |---|---|---|
 | three hops on the grid | 50.9 | 45.7 |
 | relays | 25.7 | 22.8 |
+| that, and the later changes on this page | 30.9 | 27.9 |
 
-Among 798 simulated nodes with a view three exchanges deep, a node sends 35 frames in an epoch.
+Among 798 simulated nodes with a view three exchanges deep, a node sent 35 frames in an epoch with relays alone.
 
 ## The close that everybody waits for
 
@@ -74,3 +76,25 @@ These are 96 simulated nodes on 12 machines, of which two had 42% steal and thre
 | both | 162, 290 | 59 | 98 |
 
 We had expected the shorter wait to help, now that a spare's send is five frames. It did not.
+
+## What real machines showed
+
+**We had counted frames, and the machines paid for bytes too.** Two runs of 120 nodes, on different machines, had these totals on one machine, as means of both directions:
+
+| | packets | GB | seconds of one thread of the tunnel |
+|---|---|---|---|
+| the grid, with two hops | 2.0 million | 3.9 | 70 |
+| relays, with three | 1.3 million | 6.8 | 69 |
+
+Two points fit 24 µs a packet and 5.6 ns a byte, and prove little. But the usual case was no quicker. Three hops to three runners make nine copies of a row, where two hops made six. On 800 nodes the grid had three hops as well.
+On 800 nodes with relays, some machines' tunnels queued for hundreds of milliseconds. We found three causes in the code. None of the fixes was timed by itself on real machines.
+
+| cause | fix |
+|---|---|
+| For a late owner both spares sent, and then the owner did too | The second spare waits twice as long, and a runner that has heard from another keeps its hop |
+| A runner behind a queue asked for what was in the queue. All three runners answered, and a spare sent its hop to everybody | They say that they have it, and the asker fetches one copy if it still lacks it. The word waits in the same queue, so it needs no timer |
+| With epochs of 372 ms a relay sent 9 MB at once. Rounds with many rows took 100 ms, and others 40 | Rows of 9, and the owners' copies leave first |
+
+In the simulation above, where bytes cost little, the first fix gave 169 and 287 ms with 39 frames, and all three 170 and 257.
+
+**Not built: fewer copies for a relay's spares.** Leaving out the second would save two copies of nine. But if 5% of the machines are queued, both runners of some relay among 30 are slow in 7% of the epochs. With three runners it is 0.4%.

@@ -60,8 +60,11 @@ final class Links implements Environment.Network, OutLink.Listener {
    * @param idleSweeps after so many with nothing to send, a link is closed
    */
   record Limits(LinkBudget budget, long sweepMillis, int idleSweeps) {
+    /** A spare sends only when its owner is late, and must not begin that with TLS handshakes. */
+    private static final int IDLE_SWEEPS = 600;
+
     static Limits within(Memory memory, int threadCount) {
-      return new Limits(new LinkBudget(memory.linkBytesMax(), threadCount), 1000, 60);
+      return new Limits(new LinkBudget(memory.linkBytesMax(), threadCount), 1000, IDLE_SWEEPS);
     }
   }
 
