@@ -594,7 +594,9 @@ public final class Engine {
     membership.setOpenEpoch(localShards.catalogHistory().current());
     rollCall.tick();
     evacuation.tick(seat, resourcePressure);
-    evacuation.reviewCpu(seat, shardReplicas.spares());
+    evacuation.reviewCpu(
+        seat,
+        shardReplicas.spares().isOwnerOutdone() || (run != null && run.epochs().isOftenDeposed()));
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }

@@ -4,7 +4,6 @@ import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
-import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.membership.Fitness;
 import dev.dunlin.membership.MembershipThread;
@@ -104,18 +103,16 @@ final class Evacuation {
     return holdings.owned() == 0 && holdings.copying() > 0;
   }
 
-  void reviewCpu(@Nullable Seat seat, Spares spares) {
+  /** {@code isOutrun} says whether a spare does clearly better with a shard that this node owns. */
+  void reviewCpu(@Nullable Seat seat, boolean isOutrun) {
     hasSpares = seat == null ? hasSpares : seat.roster.hasGuests();
 
-    if (isStarved
-        != starvation.judge(spares.isOwnerOutdone(), environment.eventLoop().nowMillis())) {
+    if (isStarved != starvation.judge(isOutrun, environment.eventLoop().nowMillis())) {
       isStarved = !isStarved;
       announce(
           isStarved
-              ? "this node asks to hand its shard over to a spare that stays ahead of it: its machine is %d%% busy, and its event loop is late for %d%% of the time"
-                  .formatted(
-                      Math.round(100 * environment.machineLoad().getAsDouble()),
-                      spares.lostPercent())
+              ? "this node asks to hand its shard over to a spare that stays ahead of it. Its machine is %d%% busy"
+                  .formatted(Math.round(100 * environment.machineLoad().getAsDouble()))
               : "this node may own a shard again");
     }
   }

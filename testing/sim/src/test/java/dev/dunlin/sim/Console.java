@@ -152,10 +152,13 @@ final class Console {
   /** Starves these spares until they rest, which lasts for at least 15 s. */
   void rest(List<NodeProcess> spares) {
     for (NodeProcess spare : spares) {
-      Speed usual = spare.machine().speed();
-      spare.machine().setSpeed(usual.withCpuSlower(200));
-      awaitUntil(() -> spare.spareLagMillis().isEmpty());
-      spare.machine().setSpeed(usual);
+      for (int pauses = 0; spare.spareLagMillis().isPresent(); pauses++) {
+        assertThat(pauses).isLessThan(100);
+        spare.pause();
+        scheduler.runFor(160_000);
+        spare.resume();
+        scheduler.runFor(30_000);
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import dev.dunlin.sim.world.Speed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
 /**
@@ -39,6 +40,7 @@ final class CrowdedCluster {
   final Cluster cluster;
   final List<SharedCores> machines;
   private final List<Phase> phases = new ArrayList<>();
+  private final SplittableRandom random;
   private Bystander clients;
   int buildCount;
 
@@ -50,6 +52,7 @@ final class CrowdedCluster {
   CrowdedCluster(int nodes, int gridWidth, long seed) {
     int sharers = Math.min(NODES_ON_MACHINE, nodes / 8);
     console = Console.onSharedCores(nodes, gridWidth, new Sharing(sharers, sharers), seed);
+    random = new SplittableRandom(seed);
     cluster = console.cluster;
     machines = cluster.sharedCores();
     Bystander.DEFINITIONS.forEach(
@@ -88,6 +91,22 @@ final class CrowdedCluster {
               buildCount++;
               console.scheduler.after(SECOND, this::churn);
             });
+  }
+
+  /** From now on each direction of a machine's link stalls for 0.1 to 0.6 s, about so often. */
+  void congest(SharedCores machine, long everyMicros) {
+    stallLink(machine, true, everyMicros);
+    stallLink(machine, false, everyMicros);
+  }
+
+  private void stallLink(SharedCores machine, boolean isIncoming, long everyMicros) {
+    console.scheduler.after(
+        random.nextLong(everyMicros / 3, 5 * everyMicros / 3),
+        () -> {
+          long until = console.scheduler.nowMicros() + random.nextLong(100_000, 600_000);
+          nodesOn(machine).forEach(node -> node.stallLinkUntil(isIncoming, until));
+          stallLink(machine, isIncoming, everyMicros);
+        });
   }
 
   List<Machine> nodesOn(SharedCores cores) {

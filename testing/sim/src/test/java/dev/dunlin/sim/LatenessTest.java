@@ -62,6 +62,8 @@ class LatenessTest {
     SLOW_DISK,
     /** It is paused for 400 ms of each second. */
     PAUSES,
+    /** It sends as usual, but gets its data only for a moment in each 400 ms. */
+    HARD_OF_HEARING,
     /** It is paused for good, and so voted out. */
     FREEZE,
     KILL
@@ -80,6 +82,7 @@ class LatenessTest {
     "OWNER,    SLOW_LINK, 130,  300",
     "OWNER,    SLOW_DISK,  50,   90",
     "OWNER,    PAUSES,     50,  110",
+    "OWNER,    HARD_OF_HEARING, 50, 200",
     "OWNER,    FREEZE,     50,  110",
     "OWNER,    KILL,       50,  110",
     "FOLLOWER, SLOW_ROWS,  50,   90",
@@ -241,6 +244,12 @@ class LatenessTest {
         for (long micros = 0; micros < PHASE_MICROS; micros += SECOND) {
           console.scheduler.after(micros, process::pause);
           console.scheduler.after(micros + 400 * MILLI, process::resume);
+        }
+      }
+      case HARD_OF_HEARING -> {
+        for (long micros = 0; micros < PHASE_MICROS; micros += 400 * MILLI) {
+          console.scheduler.after(micros, () -> process.hold(_ -> true));
+          console.scheduler.after(micros + 399 * MILLI, () -> process.hold(_ -> false));
         }
       }
       case SLOW_DISK -> machine.log().addLag(200 * MILLI);

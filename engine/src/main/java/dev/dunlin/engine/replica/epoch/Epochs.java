@@ -290,9 +290,16 @@ public final class Epochs {
             tails.stream().anyMatch(LogTail::isLost) || (replay != null && replay.isStranded()));
   }
 
-  /** Whether this is a spare that could send all its shard's parts, if the owner did not. */
+  /**
+   * Whether this is a spare that could send all its shard's parts, if the owner did not. One that
+   * lags hears of closes late, and leaves takeovers to the other.
+   */
   private boolean canStandIn() {
-    return spare != null && isActive && isLive() && replicas.isSpareRunning();
+    return spare != null
+        && isActive
+        && isLive()
+        && replicas.isSpareRunning()
+        && !spares.isLeftBehind(spare.shard().id());
   }
 
   /** Whether some runner of a shard would judge an epoch's rows with no long wait. */
@@ -450,6 +457,11 @@ public final class Epochs {
   /** Has cuts come soon, even with no input, until one from this epoch on is safe. */
   public void wantSafeCut(long epochMin) {
     safeCutWanted = Math.max(safeCutWanted, epochMin);
+  }
+
+  /** See {@link Takeovers#isOftenDeposed}. */
+  public boolean isOftenDeposed() {
+    return takeovers.isOftenDeposed();
   }
 
   /** Another node has closed this epoch. */

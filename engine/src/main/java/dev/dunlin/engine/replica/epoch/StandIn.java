@@ -4,6 +4,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Shard;
 import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * Has a spare take its shard's log over when a close is overdue: other shards have closed the
@@ -19,7 +20,13 @@ final class StandIn {
    */
   private static final double PATIENCE_OVER_USUAL = 1.5;
 
-  /** That is the longest delay of so many epochs, but for a few. */
+  /**
+   * But it waits at most this many times as long as its last takeover took. If that was quick, only
+   * the owner is slow. A takeover also costs a take-back, so it must save more than its own time.
+   */
+  private static final long PATIENCE_OVER_TAKEOVER = 3;
+
+  /** The usual delay is the longest of so many epochs, but for a few. */
   private static final int TIMED_EPOCHS = 32;
 
   private static final int UNUSUAL_EPOCHS = 3;
@@ -32,6 +39,8 @@ final class StandIn {
    * what has come meanwhile before it acts.
    */
   private static final long STEP_MILLIS = 10;
+
+  private static final int CLAIMS_COUNTED_MAX = 5;
 
   private final InputLog log;
   private final NodeId self;
@@ -46,6 +55,13 @@ final class StandIn {
   /** The part of that wait before the leader last changed, or said that it is busy. */
   private long excusedMillis;
 
+  /** The part of that wait before this spare first took the log over, if it has. */
+  private OptionalLong claimedAfterMillis = OptionalLong.empty();
+
+  /** How often it has. It waits twice as long each time, so that one claimant gets through. */
+  private int claimCount;
+
+  private long takeoverMillis;
   private long turnAtMillis;
   private long busyMoment;
 
@@ -59,8 +75,16 @@ final class StandIn {
     delaysMillis[(int) (epoch % TIMED_EPOCHS)] = epoch == awaited ? waitedMillis : 0;
     long[] sorted = delaysMillis.clone();
     Arrays.sort(sorted);
+    if (epoch == awaited) {
+      claimedAfterMillis.ifPresent(millis -> takeoverMillis = waitedMillis - millis);
+    }
     long usualMillis = sorted[TIMED_EPOCHS - 1 - UNUSUAL_EPOCHS];
-    patienceMillis = Math.max(PATIENCE_MILLIS_MIN, PATIENCE_OVER_USUAL * (double) usualMillis);
+    patienceMillis =
+        Math.max(
+            PATIENCE_MILLIS_MIN,
+            Math.min(
+                PATIENCE_OVER_USUAL * (double) usualMillis,
+                (double) (PATIENCE_OVER_TAKEOVER * takeoverMillis)));
   }
 
   /** Call while the cluster waits for this close. Says when to call again. */
@@ -69,6 +93,8 @@ final class StandIn {
       awaited = epoch;
       waitedMillis = 0;
       excusedMillis = 0;
+      claimedAfterMillis = OptionalLong.empty();
+      claimCount = 0;
     } else {
       waitedMillis += Math.clamp(nowMillis - turnAtMillis, 0, STEP_MILLIS);
     }
@@ -80,10 +106,12 @@ final class StandIn {
     }
     long leftMillis =
         excusedMillis
-            + Math.round(patienceMillis * (isSecond(shard) ? SECOND_FACTOR : 1))
+            + Math.round(
+                Math.scalb(patienceMillis, claimCount) * (isSecond(shard) ? SECOND_FACTOR : 1))
             - waitedMillis;
-    if (leftMillis <= 0) {
-      var _ = log.takeOver(shard.id());
+    if (leftMillis <= 0 && log.takeOver(shard.id())) {
+      claimedAfterMillis = OptionalLong.of(claimedAfterMillis.orElse(waitedMillis));
+      claimCount = Math.min(CLAIMS_COUNTED_MAX, claimCount + 1);
     }
     return nowMillis + (leftMillis > 0 ? Math.min(leftMillis, STEP_MILLIS) : STEP_MILLIS);
   }

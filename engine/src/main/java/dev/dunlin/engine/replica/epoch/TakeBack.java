@@ -6,7 +6,8 @@ import dev.dunlin.log.InputLog;
 
 /**
  * An owner's answer to its spares' {@link StandIn}, for one shard. While it leads the log and keeps
- * others waiting on purpose, it says so. Once it has been deposed, it takes the log back.
+ * others waiting on purpose, it says so. Once it has been deposed, it takes the log back, and the
+ * later the more often that happens.
  */
 final class TakeBack {
   /** Two of these may be late before a spare acts. */
@@ -18,6 +19,18 @@ final class TakeBack {
   /** Requests wait for the owner, so one that stays behind takes the log back all the same. */
   private static final long WAIT_MILLIS_MAX = 500;
 
+  /**
+   * After its claim it says that it is busy for this long at most, so that even a slow owner gets
+   * its waiting requests logged. One that hears nothing must not keep the log.
+   */
+  private static final long OPENING_MILLIS_MAX = 100;
+
+  /** Each close of its own makes up for a sixth of a takeover. */
+  private static final int DEBT_FOR_TAKEOVER = 6;
+
+  private static final int CHRONIC_DEBT = 3 * DEBT_FOR_TAKEOVER;
+  private static final int DEBT_MAX = 5 * DEBT_FOR_TAKEOVER;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final InputLog log;
@@ -25,6 +38,15 @@ final class TakeBack {
   private final ShardId shard;
   private long deposedAtMillis = NEVER;
   private long busyAtMillis = NEVER;
+  private long excusedUntilMillis = Long.MIN_VALUE;
+
+  /** The last close that it has seen committed while it led. */
+  private long lastOwnClose;
+
+  /** Whether it owed a close when it was last deposed. Otherwise the spare has heard late. */
+  private boolean wasLate;
+
+  private int debt;
 
   TakeBack(InputLog log, NodeId self, ShardId shard) {
     this.log = log;
@@ -32,22 +54,47 @@ final class TakeBack {
     this.shard = shard;
   }
 
+  /** Whether it loses the log in more than about one epoch of six. */
+  boolean isChronic() {
+    return debt >= CHRONIC_DEBT;
+  }
+
   /**
    * Says when to call again.
    *
-   * @param isAwaited whether others wait for a close that this node has yet to append
-   * @param hasCaughtUp whether no close is due yet, and it could make the next in time
+   * @param current the first epoch whose barrier this node lacks
+   * @param closedElsewhere the last epoch that another shard is known to have closed
+   * @param isKeepingUp whether its workers do
    */
-  long advance(boolean isAwaited, boolean hasCaughtUp, long nowMillis) {
+  long advance(long current, long closedElsewhere, boolean isKeepingUp, long nowMillis) {
+    long open = log.openEpoch(shard);
     if (!log.leader(shard).equals(self)) {
-      deposedAtMillis = Math.min(deposedAtMillis, nowMillis);
-      long dueAtMillis = deposedAtMillis + (hasCaughtUp ? WAIT_MILLIS_MIN : WAIT_MILLIS_MAX);
+      if (deposedAtMillis == NEVER) {
+        deposedAtMillis = nowMillis;
+        wasLate = closedElsewhere > lastOwnClose;
+        debt = Math.min(DEBT_MAX, debt + (wasLate ? DEBT_FOR_TAKEOVER : 0));
+      }
+      boolean isInTime = current >= open && current > closedElsewhere && isKeepingUp;
+      long dueAtMillis =
+          deposedAtMillis
+              + (!isChronic() && (isInTime || !wasLate) ? WAIT_MILLIS_MIN : WAIT_MILLIS_MAX);
       if (nowMillis < dueAtMillis || !log.takeOver(shard)) {
         return nowMillis < dueAtMillis ? dueAtMillis : NEVER;
       }
+      excusedUntilMillis = nowMillis + OPENING_MILLIS_MAX;
+    } else if (log.isLevel(shard)) {
+      debt = Math.max(0, debt - (log.committedEpoch(shard) > lastOwnClose ? 1 : 0));
+      lastOwnClose = log.committedEpoch(shard);
     }
     deposedAtMillis = NEVER;
-    if (!isAwaited && log.isLevel(shard)) {
+
+    // With the last barrier, and another's close, only its own choice keeps it from closing.
+    boolean isAwaited = closedElsewhere >= open;
+    boolean isBusy =
+        nowMillis < excusedUntilMillis
+            ? isAwaited || !log.isLevel(shard)
+            : isAwaited && log.isLevel(shard) && open == current;
+    if (!isBusy) {
       busyAtMillis = NEVER;
     } else if (busyAtMillis == NEVER) {
       busyAtMillis = nowMillis + BUSY_MILLIS;

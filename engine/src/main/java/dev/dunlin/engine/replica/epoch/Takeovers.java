@@ -40,6 +40,11 @@ public final class Takeovers {
     standIn = new StandIn(log, self);
   }
 
+  /** Whether this node owns a shard whose spares keep having to close the epochs for it. */
+  boolean isOftenDeposed() {
+    return takeBacks.values().stream().anyMatch(TakeBack::isChronic);
+  }
+
   void heardOf(long epoch) {
     closedElsewhere = Math.max(closedElsewhere, epoch);
   }
@@ -64,17 +69,13 @@ public final class Takeovers {
     long current = localShards.catalogHistory().current();
     long dueAtMillis = Long.MAX_VALUE;
     for (LocalShard localShard : localShards.owned()) {
-      long open = log.openEpoch(localShard.id());
-      // One that has just taken its log back may be several barriers behind that.
-      boolean isAwaited = closedElsewhere >= open;
-      boolean hasCaughtUp =
-          current >= open
-              && current > closedElsewhere
-              && !pace.isBehind(current - localShard.finished());
+      boolean isKeepingUp = !pace.isBehind(current - localShard.finished());
       TakeBack takeBack =
           takeBacks.computeIfAbsent(localShard.id(), id -> new TakeBack(log, self, id));
       dueAtMillis =
-          Math.min(dueAtMillis, takeBack.advance(isAwaited, hasCaughtUp, pace.nowMillis()));
+          Math.min(
+              dueAtMillis,
+              takeBack.advance(current, closedElsewhere, isKeepingUp, pace.nowMillis()));
     }
     return dueAtMillis;
   }

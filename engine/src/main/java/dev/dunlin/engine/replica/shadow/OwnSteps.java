@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ final class OwnSteps implements StepSource, Spare {
 
   private final Post post;
 
-  private final IntSupplier lostPercent;
+  private final Spares spares;
   private final Runnable canGoOn;
   private Ring ring;
   private Shard shard;
@@ -68,6 +67,7 @@ final class OwnSteps implements StepSource, Spare {
     final LogTail tail;
     final Backlog backlog;
     final Gap overOwner = new Gap();
+    final Gap overSpare = new Gap();
 
     /** The rows of the write route, until their epoch is finished. */
     final NavigableMap<Long, Forwarded> forwarded = new TreeMap<>();
@@ -97,9 +97,9 @@ final class OwnSteps implements StepSource, Spare {
       InputLog log,
       CatalogHistory catalogHistory,
       Post post,
-      IntSupplier lostPercent,
+      Spares spares,
       Runnable canGoOn) {
-    this.lostPercent = lostPercent;
+    this.spares = spares;
 
     this.canGoOn = canGoOn;
     this.ring = ring;
@@ -283,8 +283,7 @@ final class OwnSteps implements StepSource, Spare {
     reading.forwarded.headMap(backlog.droppedThrough(), true).clear();
     reading.heardThrough = heardThrough(Math.max(reading.heardThrough, backlog.droppedThrough()));
     boolean isSuccessor = shard.successor().equals(Optional.of(self));
-    reading.overOwner.firstFinished(finished, nowMillis());
-    long aheadMillis = reading.overOwner.millis(backlog.ownerFinished(), nowMillis());
+    long othersFinished = spares.finished(shard.id());
     ReplicaMessage.Need need =
         new ReplicaMessage.Need(
             shard.id(),
@@ -292,8 +291,9 @@ final class OwnSteps implements StepSource, Spare {
             reading.heardThrough,
             finished,
             isSuccessor ? backlog.after : 0,
-            finished == 0 ? 0 : aheadMillis,
-            lostPercent.getAsInt());
+            reading.overOwner.millis(finished, backlog.ownerFinished(), nowMillis()),
+            reading.overSpare.millis(
+                finished, othersFinished == 0 ? finished : othersFinished, nowMillis()));
     if (!need.equals(toldNeed) || nowMillis() - toldAtMillis >= REPEAT_NEED_MILLIS) {
       toldNeed = need;
       toldAtMillis = nowMillis();

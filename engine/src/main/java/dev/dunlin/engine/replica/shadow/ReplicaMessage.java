@@ -43,8 +43,8 @@ sealed interface ReplicaMessage
    * @param finished the last epoch that it has run, or 0
    * @param awaitedCut a planned move waits until a cut from this epoch on is safe, or 0
    * @param aheadMillis how long ago it finished an epoch that the owner has not, or 0. The spare
-   *     times that, since an owner whose event loop is behind hears of everything late
-   * @param lostPercent of the last seconds, in which its event loop was overdue
+   *     times that, since a slow runner hears of everything late
+   * @param aheadOfSpareMillis the same of the other spare
    */
   record Need(
       ShardId shard,
@@ -53,7 +53,7 @@ sealed interface ReplicaMessage
       long finished,
       long awaitedCut,
       long aheadMillis,
-      int lostPercent)
+      long aheadOfSpareMillis)
       implements ReplicaMessage {}
 
   /** A spare tells all that send it rows to stop that for so long, or with 0 to go on at once. */
@@ -87,7 +87,7 @@ sealed interface ReplicaMessage
               .writeLong(need.finished())
               .writeLong(need.awaitedCut())
               .writeLong(need.aheadMillis())
-              .writeInt(need.lostPercent());
+              .writeLong(need.aheadOfSpareMillis());
     }
   }
 
@@ -122,7 +122,7 @@ sealed interface ReplicaMessage
               in.readLong(),
               in.readLong(),
               in.readLong(),
-              in.readInt());
+              in.readLong());
       case 4 -> new Rest(shard, in.readLong());
       default -> throw new MalformedException("unknown kind of message for a replica " + tag);
     };

@@ -9,8 +9,8 @@ import java.util.random.RandomGenerator;
  * Says when a node is to stop running its spare, which is then only kept warm from checkpoints. It
  * affects only speed.
  *
- * <p>A spare that the shard's other spare has left behind hides no delay. If its machine is
- * crowded, it also takes CPU time from runners that do, so it rests. The quicker spare of a shard
+ * <p>A spare that the shard's other spare has left behind hides no delay. It also takes CPU time
+ * and network from the runners on its machine that do, so it rests. The quicker spare of a shard
  * goes on however busy its machine is, since the owner's death would otherwise stop all results.
  *
  * <p>All nodes of a machine see the same load. Each waits a random time before it acts on that, so
@@ -23,16 +23,22 @@ final class Rests {
   /** A spare that starts again needs more CPU time than usual, to catch up. */
   private static final double ROOMY_LOAD = 0.7;
 
-  /** A spare hears of the other's progress once a tick, so it cannot tell much less. */
-  private static final long OUTRUN_MILLIS_MIN = 200;
+  /**
+   * A spare rests once it has been left behind for so long, and for up to as long again at random.
+   * Time in which it has kept up is taken off at half its length.
+   */
+  private static final long PATIENCE_MILLIS = 2_000;
+
+  /** It bears so many times as much on a machine with cores to spare. */
+  private static final int ROOMY_FACTOR = 2;
+
+  /** There it may also take this long to catch up after its start. */
+  private static final long CATCH_UP_MILLIS = 15_000;
 
   /** By then a new process has heard from the other spare, if that runs. */
   private static final long HEARING_MILLIS = 1_500;
 
   private static final long SAMPLE_MILLIS = 500;
-
-  /** So many samples in a row stop a spare, and up to twice as many more at random. */
-  private static final int PATIENCE_SAMPLES = 3;
 
   /** Spares return within so many samples. */
   private static final int RETURN_SAMPLES = 30;
@@ -59,9 +65,10 @@ final class Rests {
    * How things stand with the spare's shard.
    *
    * @param isLast whether no other spare runs it
-   * @param outrunMillis how long ago the other spare finished an epoch that this one has not, or 0
+   * @param isOpen whether this one has its state
+   * @param isLeftBehind whether the other is well ahead of it
    */
-  record Standing(boolean isLast, long outrunMillis) {}
+  record Standing(boolean isLast, boolean isOpen, boolean isLeftBehind) {}
 
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
@@ -72,7 +79,12 @@ final class Rests {
   private int lateTicks;
   private long onTimeAtMillis;
 
-  /** How many samples in a row have called for a change, and the random wait for that one. */
+  private double load;
+  private long openedAtMillis;
+  private long debtMillis;
+  private long patienceMillis = PATIENCE_MILLIS;
+
+  /** How many samples in a row have called for its return, and the random wait for that. */
   private int streak;
 
   private int randomSamples;
@@ -110,35 +122,47 @@ final class Rests {
 
     if (sampledAtMillis.isEmpty() || nowMillis - sampledAtMillis.getAsLong() >= SAMPLE_MILLIS) {
       sampledAtMillis = OptionalLong.of(nowMillis);
-      sample(standing, nowMillis);
+      load = machineLoad.getAsDouble();
+      if (isResting) {
+        reviewReturn(standing, nowMillis);
+      }
+    }
+    reviewLag(standing, nowMillis);
+  }
+
+  private void reviewLag(Standing standing, long nowMillis) {
+    if (!standing.isOpen()) {
+      openedAtMillis = nowMillis;
+      debtMillis = 0;
+      patienceMillis = random.nextLong(PATIENCE_MILLIS, 2 * PATIENCE_MILLIS);
+      return;
+    }
+    boolean isCrowded = load > CROWDED_LOAD;
+    boolean counts =
+        standing.isLeftBehind() && (isCrowded || nowMillis - openedAtMillis > CATCH_UP_MILLIS);
+    debtMillis = Math.max(0, debtMillis + (counts ? tickMillis : -tickMillis / 2));
+    if (counts && debtMillis >= patienceMillis * (isCrowded ? 1 : ROOMY_FACTOR)) {
+      begin(
+          "the other spare stays ahead of it. Its machine is %d%% busy"
+              .formatted(Math.round(100 * load)),
+          nowMillis);
+      yields = true;
     }
   }
 
-  private void sample(Standing standing, long nowMillis) {
-    double load = machineLoad.getAsDouble();
-    boolean callsForChange =
-        isResting
-            ? (load < ROOMY_LOAD || standing.isLast())
-                && lateTicks < LATE_TICKS_MIN
-                && nowMillis - changedAtMillis >= restMillis
-            : load > CROWDED_LOAD
-                && !standing.isLast()
-                && standing.outrunMillis() >= OUTRUN_MILLIS_MIN;
-    streak = callsForChange ? streak + 1 : 0;
+  private void reviewReturn(Standing standing, long nowMillis) {
+    boolean mayReturn =
+        (load < ROOMY_LOAD || standing.isLast())
+            && lateTicks < LATE_TICKS_MIN
+            && nowMillis - changedAtMillis >= restMillis;
+    streak = mayReturn ? streak + 1 : 0;
     if (streak == 1) {
-      randomSamples = random.nextInt(isResting ? RETURN_SAMPLES : 2 * PATIENCE_SAMPLES);
+      randomSamples = random.nextInt(RETURN_SAMPLES);
     }
-
     boolean isNeeded = yields && standing.isLast() && nowMillis - changedAtMillis >= HEARING_MILLIS;
-    if (isResting && (streak > randomSamples || isNeeded)) {
+    if (streak > randomSamples || isNeeded) {
       log.accept("it runs its shard as a spare again");
       change(nowMillis);
-    } else if (streak >= randomSamples + PATIENCE_SAMPLES) {
-      begin(
-          "its machine is %d%% busy, and the other spare is %d ms ahead"
-              .formatted(Math.round(100 * load), standing.outrunMillis()),
-          nowMillis);
-      yields = true;
     }
   }
 

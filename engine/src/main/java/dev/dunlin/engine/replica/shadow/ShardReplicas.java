@@ -102,7 +102,7 @@ public final class ShardReplicas {
     this.log = log;
     this.out = out;
     mirrors = new Mirrors(environment, localShards, this::prepare);
-    spares = new Spares(this::prepare, environment, tickMillis);
+    spares = new Spares(this::prepare, environment);
     rests =
         new Rests(
             environment.machineLoad(),
@@ -250,7 +250,7 @@ public final class ShardReplicas {
               log,
               localShards.catalogHistory(),
               this::prepare,
-              spares::lostPercent,
+              spares,
               this::queueAdvance);
     }
     return ownSteps;
@@ -316,7 +316,7 @@ public final class ShardReplicas {
   }
 
   public void tick() {
-    spares.tick();
+
     Placed now = placed;
     if (now != null) {
       tick(now);
@@ -408,13 +408,10 @@ public final class ShardReplicas {
   }
 
   private Rests.Standing standingOf(Shard spare) {
-    Running one = running.get(spare.id());
     return new Rests.Standing(
         spare.group().stream().allMatch(node -> spares.finished(spare.id(), node) == 0),
-        spares.aheadOfOwnMillis(
-            one == null || !one.replica().isRunning()
-                ? Long.MAX_VALUE
-                : one.replica().localShard().finished()));
+        isSpareRunning(),
+        spares.isLeftBehind(spare.id()));
   }
 
   /** Rows that nobody takes would still cost this node and their senders CPU. */

@@ -28,16 +28,11 @@ public final class Spares {
   /** An owner is behind a spare that is so far ahead, which is more than a collection's pause. */
   private static final long AHEAD_MILLIS_MIN = 500;
 
-  /** It is too if it keeps standing still, which shows in each close and in no lasting lag. */
-  private static final int LOST_PERCENT_MIN = 25;
-
-  /** An owner's event loop has about twice the work of a spare's. */
-  private static final int LOST_FACTOR_MIN = 3;
-
-  private static final double AVERAGED_MILLIS = 2_000;
-
   /** Several epochs are always on their way, and a few more pass in a tick. */
   private static final int NEAR_EPOCHS = 14;
+
+  /** Spares tell their progress once a tick, so one that keeps up may seem two ticks behind. */
+  private static final long AHEAD_OF_SPARE_MILLIS_MIN = 280;
 
   private record Copy(ShardId shard, NodeId node) {}
 
@@ -55,9 +50,6 @@ public final class Spares {
   /** For each owned shard that has resumed in the present routing term. */
   private final Map<ShardId, Lead> leads = new HashMap<>();
 
-  /** Between the other spare of this node's shard, and its own. */
-  private final Gap overOwn = new Gap();
-
   private final Map<NodeId, Long> restingUntilMillis = new HashMap<>();
 
   /** For those that it has had to open, the first epoch that is no replay. */
@@ -66,13 +58,7 @@ public final class Spares {
   private final Map<ShardId, Readings> readings = new HashMap<>();
   private @Nullable Placed placed;
 
-  private final long tickMillis;
-  private long tickedAtMillis;
-  private double lostPart;
-
-  Spares(Post post, Environment environment, long tickMillis) {
-    this.tickMillis = tickMillis;
-    tickedAtMillis = environment.eventLoop().nowMillis();
+  Spares(Post post, Environment environment) {
 
     this.post = post;
 
@@ -133,33 +119,20 @@ public final class Spares {
     return ifRunning(new Copy(shard, spare)).map(ReplicaMessage.Need::finished).orElse(0L);
   }
 
-  /** Whether a shard that this node owns has a spare which does clearly better. */
+  /** Whether a shard that this node owns has a spare which is far ahead of it. */
   public boolean isOwnerOutdone() {
     return needs.keySet().stream()
         .filter(copy -> leads.containsKey(copy.shard()))
         .flatMap(copy -> ifRunning(copy).stream())
-        .filter(need -> need.finished() > 0)
-        .anyMatch(need ->
-            need.aheadMillis() >= AHEAD_MILLIS_MIN
-                || lostPercent()
-                    >= Math.max(LOST_PERCENT_MIN, LOST_FACTOR_MIN * need.lostPercent()));
+        .anyMatch(need -> need.aheadMillis() >= AHEAD_MILLIS_MIN);
   }
 
-  void tick() {
-    double millis = (double) Math.max(tickMillis, clock.nowMillis() - tickedAtMillis);
-    tickedAtMillis = clock.nowMillis();
-    lostPart +=
-        Math.min(1, millis / AVERAGED_MILLIS) * (1 - (double) tickMillis / millis - lostPart);
-  }
-
-  /** The part of the last seconds in which this node's event loop was overdue. */
-  public int lostPercent() {
-    return (int) Math.round(100 * lostPart);
-  }
-
-  /** How far the other spare is ahead of this node's, which has finished this epoch. */
-  long aheadOfOwnMillis(long finished) {
-    return overOwn.millis(finished, clock.nowMillis());
+  /** Whether the shard's other spare says that it is well ahead of this node's. */
+  public boolean isLeftBehind(ShardId shard) {
+    return needs.keySet().stream()
+        .filter(copy -> copy.shard().equals(shard))
+        .flatMap(copy -> ifRunning(copy).stream())
+        .anyMatch(need -> need.aheadOfSpareMillis() >= AHEAD_OF_SPARE_MILLIS_MIN);
   }
 
   private Optional<ReplicaMessage.Need> ifRunning(Copy copy) {
@@ -197,9 +170,6 @@ public final class Spares {
       if (lead != null && need.finished() == 0) {
         // A new spare must hear how the term began, also from an owner that finishes nothing.
         post.prepare(from, lead).run();
-      }
-      if (sparesOf(need.shard()).contains(requireNonNull(placed).self())) {
-        overOwn.firstFinished(need.finished(), clock.nowMillis());
       }
     }
   }

@@ -102,6 +102,11 @@ public final class Machine {
     return reserveBytes;
   }
 
+  /** Its data for one direction waits until then. Pings and votes pass. */
+  public void stallLinkUntil(boolean isIncoming, long micros) {
+    (isIncoming ? incoming : outgoing).stallUntil(micros);
+  }
+
   /** Applies at once, and to its later processes too. */
   public void setSpeed(Speed next) {
     speed = next;
