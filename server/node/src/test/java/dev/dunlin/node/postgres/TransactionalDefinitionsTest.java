@@ -10,12 +10,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.dunlin.core.RelationId;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.ForwardingDatabase;
 import dev.dunlin.engine.machine.catalog.CatalogVersion;
 import dev.dunlin.plan.Alteration;
 import dev.dunlin.plan.Definition;
+import dev.dunlin.plan.Query;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.StagedName;
 import dev.dunlin.plan.TableOptions;
+import dev.dunlin.serve.ClientServer;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -59,11 +63,8 @@ class TransactionalDefinitionsTest extends TwoSessions {
     assertThat(stateOf(other, "TABLE a")).isEqualTo("42P01");
   }
 
-  /** The test does what other nodes do while the session's node is out of service. */
-  @ParameterizedTest
-  @ValueSource(strings = {"CREATE TABLE c (id INT)", "CREATE TABLE c AS TABLE b"})
-  void aTransactionWhoseNewTableWasDroppedReadsNoOther(String creation) throws Exception {
-    run(db, "BEGIN;" + creation);
+  /** What other nodes do while the node of the session that ran this is out of service. */
+  private static void dropUncommitted(String creation) {
     Database node = CLUSTER.nodes().database(0);
     CatalogVersion catalog = (CatalogVersion) node.catalog();
     List<String> staged =
@@ -75,12 +76,43 @@ class TransactionalDefinitionsTest extends TwoSessions {
         creation.contains(" AS ")
             ? new Definition.Drop(staged, Relation.Kind.TABLE, true, true)
             : new Definition.Rollback(List.copyOf(catalog.holders()));
-    var _ = node.define(drop).get();
+    var _ = node.define(drop).join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE TABLE c (id INT)", "CREATE TABLE c AS TABLE b"})
+  void aTransactionWhoseNewTableWasDroppedReadsNoOther(String creation) throws Exception {
+    run(db, "BEGIN;" + creation);
+    dropUncommitted(creation);
     run(other, "CREATE TABLE c AS SELECT 9 AS id");
 
     assertThat(stateOf(db, "TABLE c")).isEqualTo("57P03");
     run(db, "ROLLBACK");
     assertThat(rows(db, "TABLE c")).containsExactly("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO c VALUES (1)", "INSERT INTO c VALUES (1), (2)", "UPDATE c SET n = 1"})
+  void aWriteWhoseNewTableIsDroppedMeanwhileBlamesTheFault(String write) throws Exception {
+    String creation = "CREATE TABLE c (id INT PRIMARY KEY, n INT)";
+    Database database =
+        new ForwardingDatabase(CLUSTER.nodes().database(0)) {
+          @Override
+          public CompletableFuture<Answer> read(Query query, long least, boolean latest) {
+            dropUncommitted(creation);
+            return super.read(query, least, latest);
+          }
+
+          @Override
+          public CompletableFuture<Answer> readAnySize(Query query, long least, boolean latest) {
+            dropUncommitted(creation);
+            return super.readAnySize(query, least, latest);
+          }
+        };
+    try (Connection writer = OneSession.connect(new ClientServer(database, database.memory()))) {
+      run(writer, "BEGIN;" + creation);
+      assertThat(stateOf(writer, write)).isEqualTo("57P03");
+    }
   }
 
   @Test

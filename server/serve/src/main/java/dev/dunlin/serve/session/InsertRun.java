@@ -7,6 +7,7 @@ import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.expr.Ops;
+import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Violations;
 import dev.dunlin.sql.Statement;
@@ -93,8 +94,11 @@ final class InsertRun {
       if (Violations.isDropped(error)) {
         session.backend().rewind(first.mark());
         String table = first.write().table().name();
+        Catalog now = Catalogs.confirmed(session.database());
+        // This throws if a fault has cost the transaction a table of its own.
+        var _ = session.deferred().visible(now);
         // It is too late to bind them again.
-        throw Catalogs.confirmed(session.database()).committed().find(table).isEmpty()
+        throw now.committed().find(table).isEmpty()
             ? error
             : Violations.conflict("Another table has taken the name \"%s\".".formatted(table));
       }
