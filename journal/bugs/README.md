@@ -21,7 +21,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 | [Memory and CPU](#memory-and-cpu) |  |  |  | 45 |  |  | 2 | 1 |  |
 | [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 5 |  |
 | [Repeats of writes](#repeats-of-writes) | 5 | 7 | 18 | 1 |  | 4 |  | 6 |  |
-| [Queries](#queries) | 10 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
+| [Queries](#queries) | 11 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
 | [Retention and time](#retention-and-time) | 11 | 13 | 1 | 3 | 6 |  | 1 |  |  |
 | [Subscribers](#subscribers) | 7 | 4 | 6 | 6 |  | 6 | 1 | 6 |  |
@@ -371,6 +371,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 **Missed case**
 
 - [Clauses after parentheses were applied after those inside](clauses-after-parentheses.md)
+- [A correlated subquery gets an internal error](negative-id-breaks-the-catalog.md)
 - [A dropped column still decides ties](dropped-column-breaks-ties.md)
 - [Functions in a CHECK, and arrays of times](functions-and-arrays-first-faults.md)
 - [A subquery cannot read a column that a grouped primary key decides](grouped-key-misses-a-subquery.md)

@@ -38,9 +38,13 @@ public final class IntTrie<V> {
   public @Nullable V find(int key) {
     Object at = root;
     for (int shift = TOP_SHIFT; shift >= 0; shift -= BITS) {
-      at = children(at)[(key >>> shift) % WIDTH];
+      at = children(at)[digitOf(key, shift)];
     }
     return value(at);
+  }
+
+  private static int digitOf(int key, int shift) {
+    return (key >>> shift) & (WIDTH - 1);
   }
 
   public V get(int key) {
@@ -108,7 +112,7 @@ public final class IntTrie<V> {
       return value;
     }
     @Nullable Object[] copy = children(at).clone();
-    int digit = (key >>> shift) % WIDTH;
+    int digit = digitOf(key, shift);
     copy[digit] = put(copy[digit], shift - BITS, key, value);
     return Arrays.equals(copy, NOTHING) ? null : copy;
   }

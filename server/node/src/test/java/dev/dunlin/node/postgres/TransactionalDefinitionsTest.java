@@ -92,7 +92,8 @@ class TransactionalDefinitionsTest extends TwoSessions {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO c VALUES (1)", "INSERT INTO c VALUES (1), (2)", "UPDATE c SET n = 1"})
+  @ValueSource(
+      strings = {"INSERT INTO c VALUES (1)", "INSERT INTO c VALUES (1), (2)", "UPDATE c SET n = 1"})
   void aWriteWhoseNewTableIsDroppedMeanwhileBlamesTheFault(String write) throws Exception {
     String creation = "CREATE TABLE c (id INT PRIMARY KEY, n INT)";
     Database database =
