@@ -32,34 +32,90 @@ At about 50 µs a frame with TLS, we put an epoch at 28 ms for an owner of 800 a
 | Grow when a third of the shards are short of CPU | Argued. In the real run, a third of the machines were starved at once |
 | **Grow by 30% a second while the median shard's machine or worker is over 65% busy, and shrink by 10%** | Built. The barrier counts shards on both sides, so it needs no new message |
 
-An owner that is behind still stretches its epochs, but five times later while a spare is ahead of it. And a node closes at once when it hears that another has, where it used to wait for half of the least length.
+A shard stretches its epochs only if all its runners are behind. And a node closes at once when it hears that another has, where it used to wait for half of the least length.
 Neither of those two was timed by itself.
+
+In the [simulator](#machines-in-the-simulator), bounds of 65, 75 and 85% gave medians of 150, 142 and 141 ms, with the same p99. That little is not worth the headroom, so the bound stays.
 
 On real machines the median one was at that limit, and epochs settled at 207 and 216 ms. So there the CPU sets the length, and not the least length.
 
+## Machines in the simulator
+
+Three real runs failed in ways that no simulation had shown, because each simulated thread had a core to itself. In `CrowdedCluster`, up to eight nodes share as many cores. A task waits for a core, event loops go before workers, and the host takes cores away in turns of 8 ms. The load meter sees all that.
+A task costs 0.25 ms and a row 0.7 ms, which keeps a machine about 65% busy, and every node has a writer and a subscriber. It has no compiler and no collector, and its event loops are about twice as busy as real ones.
+
+Its first run stopped for good, on [a bug](bugs/resting-spare-leaves-a-record-unsynced.md) that no test had met. We got two things wrong in it. A worker's long task first kept its core, so that builds passed for pauses of all nodes.
+And its meters first read no CPU time, so a build's steps grew to seconds.
+
+## The quickest runner sets the pace
+
+The real runs' logs showed two causes.
+
+| what was seen | cause |
+|---|---|
+| With no fault, the last subscriber's p99 was 3 s, while one machine had 60% stolen | A spare hid its owner from the other shards, but not from the owner itself. The owner's own rounds waited for its own part, so its subscribers, its acknowledgments and its guests lagged with its workers |
+| Versions crawled for 20 s | A shard was handed over just as a roster began a routing term. Some owners then replayed for 15 s, and more handed over meanwhile. Most likely the successor was not running: a slow owner waited only 4 s for it |
+
+Now a spare that sends a hop gives its own part to the other two runners too. An owner holds such rows until its shard can take them, as a spare always did. The pace of epochs and the admission of writes go by whichever runner has finished most.
+In `LatenessTest`, a client on an owner whose workers never keep up waits 110 ms at most, about as with no fault.
+
+The next 120 real nodes had this and the two rules below, with several other changes. Their p99 was 773 ms through a starved machine, a freeze, a kill and changes of views.
+
 ## Which nodes are marked slow
 
-Only owners are marked. A marked node stays a guest, so it keeps its clients and its catalog, but it runs no spare. No witness moves for a mark or for a change of owners.
-In the simulator one slow owner costs three rosters. The next real run had 20 rosters before its first node stopped, against 49. An event loop that plans views may stand still for 35 s, and not 5.
+Only owners are marked. A marked node stays a guest, so it keeps its clients and its catalog, but it runs no spare. No witness moves for a mark or for a change of owners. One slow owner costs three or four rosters.
 
 | rule for an owner | verdict |
 |---|---|
 | Versions blame its pauses for 30% of the time | The old rule |
-| The same for all its steps, unless most shards are short of CPU | Built first, and **wrong**. In the next real run one machine had 83% of the tails, and each of its owners 3 to 7% of the blame. Two sound machines were marked while the views were made |
-| Its machine is over 78% busy, or its event loop late for 15% of the time, and a spare that keeps up is better off | Built next, and **worse**. On busier hosts it made 75 hand-overs and 175 rosters. Some fell into a replay, and after a kill no version finished for over 50 s |
-| **The same at 82% for 20 s, or 25% late, and only after 20 s with no roster** | Built. It has not run on real machines |
+| The same for all its steps, unless most shards are short of CPU | **Wrong.** One real machine had 83% of the tails, and each of its owners 3 to 7% of the blame. Two sound machines were marked while the views were made |
+| Its machine is over 78% busy, or its event loop late for 15% of the time, and a spare is better off | **Worse.** On busier hosts it made 75 hand-overs and 175 rosters. Some fell into a replay, and after a kill no version finished for over 50 s |
+| The same at 82% for 20 s, or 25% late, after 20 s with no roster | It held on 120 nodes. On 800 it marked 38 owners in one roster, while no version moved at all |
+| **For 8 s a spare is half a second ahead, or has to close a sixth of its epochs** | Built. It reads no meter, so a shortage that all share marks nobody |
 
-We had taken the 78% from one run, in which the two machines with 94% of the tails were 82 and 85% busy, and the others 52 to 76%. In the next, most machines passed it at some time.
-The quota did not help: requests waited behind it, and each mark that ended admitted another, whatever had become of its spare. So a request is now withdrawn after 5 s, one member in 16 may be marked, and a mark lasts five minutes.
+The spare measures the gap, and tells the owner. An owner on a slow link or a full event loop gets the spare's word as late as its rows, and would find that it is level.
+
+One member in 16 may be marked at a time. **Marks of a minute made that budget dangerous.** Two starved machines of eight used it up in the simulator. The next owner fell 20 s behind, no checkpoint was completed, and all writes were refused.
+So a mark now ends 10 s after the move, and the budget is a rate.
 
 ## When spares rest
 
-**We first made them rest sooner, and that was the wrong way.** The limit was 75% with stolen time, and they returned under 65%. But the epochs hold the median machine at just that load.
-On 120 real nodes, 32 to 58 of the 80 spares were resting at any time, often both of a shard. Takeover had landed meanwhile, and needs a running spare: a kill then cost 10 s.
+| rule | verdict |
+|---|---|
+| Its machine is over 75% busy | **Wrong.** The epochs hold the median machine at about that load. On 120 real nodes 32 to 58 of 80 spares rested, often both of a shard, and a kill then cost 10 s |
+| Never | The median machine was 71% busy, and starved ones never caught up |
+| Over 85%, or 94% for a shard's last spare | On 800 nodes, 219 spares began to rest within 10 s |
+| Over 85%, and the other spare is ahead | It held on 120 nodes. On 800, the worst machines were 75 to 80% busy, since their network was the limit, and their spares ran on |
+| **The other spare stays 0.3 s ahead. Over 85% only halves the wait** | Built |
 
-Now the first spare of a shard rests over 85%, and the last only over 94%. One that is ahead of its owner never rests for its machine's load. Builds take one step a second while most shards are short of CPU.
+## Late closes
 
-A second real run, with spares that never rested, had a median machine that was 71% busy, and was no quicker. These rules have not been timed against either run.
+On 800 real nodes the last close took 382 ms, where 90% took 43. Five machines had most of the tails, and their links queued for hundreds of milliseconds. [Takeover](takeover.md) did not hide that, for two reasons.
+A spare's patience followed its own owner's delays, so it grew to match them. And an owner said that it was busy whenever others waited for it, also if it only lacked their messages.
+
+These are other nodes' waits in the simulator, on 32 nodes, as the median and the p99 in ms. Each figure is the worst stretch of 8 or 10 s in one run. With no fault they are 150 and 220.
+
+| one machine of eight | patience of 1.5 times the usual delay | at most as long as a takeover, times 1.5 | **at most 3 times** |
+|---|---|---|---|
+| its link stalls for 0.1 to 0.6 s, every 2 s, two seeds | 157, 872; 157, 724 | | **166, 310; 157, 289** |
+| the same every 0.7 s, until its owners hand over | 159, 644 | | **157, 356** |
+| it is stopped for 120 ms of each 200 | 201, 349 | | **160, 301** |
+| its link adds 15 ms | 169, 272 | 193, 327 | **168, 276** |
+| 60% is stolen | 166, 419 | 158, 287 | **166, 345** |
+
+The two right columns also have the new rules for `Busy` and for hand-overs, which were not timed by themselves.
+A takeover costs a take-back too, so the middle rule lost where the owner was only a little late. Such an owner still costs every epoch its delay: 45 ms on one real machine with slow cores.
+
+| also argued | why not |
+|---|---|
+| The stand-in keeps the log until the owner has kept up for a while | The owner's own writes, all commits and its guests' fresh reads need its lead. They would wait for seconds, and a hand-over serves them too |
+| Compare with the other shards' delays, through the barrier | It would find the owner that is always a little late. But there is no sharp line among 100 machines, and each move leaves a cold spare |
+
+## A node that trails for good
+
+With 85% of a machine stolen, its simulated event loops fell ever further behind. Results did not wait, but a checkpoint needs all three replicas, so after 20 s all writes were refused.
+Pongs now carry the open epoch. A node that stays 6 to 11 s behind its peers has itself voted out for two minutes, which also replaces a keeper that lags for good. With 90% stolen, nothing was then refused.
+Nodes trail in an overload too, so this acts only while the unhealthy nodes are on one machine in 32. Completing a checkpoint on two replicas was not tried: the log would have to be kept for the third.
 
 ## What an epoch's CPU goes to
 

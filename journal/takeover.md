@@ -53,7 +53,7 @@ The quiet p99 of acknowledgments was 188 ms in format 8, and 281 to 330 now, sin
 ### On real machines
 
 **Three runs on 120 nodes have not shown the gain.** Their hosts took up to 60% of some machines' time. In the first, spares rested, so a freeze of 3 s cost 7 s. In the other two, owners that had fallen behind or just been replaced [called for new routing terms](terms-that-outlive-owners.md), and a kill cost 9 s and then over 50.
-The third also had 20 s in which versions crawled with no fault, which is not diagnosed. A promoted owner that is far behind says that it is busy, and so slows everybody down, which may be the cause. All three ran before the leader's sync left the quorum.
+The third also had 20 s in which versions crawled with no fault, which [began with a hand-over](slow-machines.md#the-quickest-runner-sets-the-pace). All three ran before the leader's sync left the quorum.
 
 ## Choices in the engine
 
@@ -85,7 +85,7 @@ Statements need neither, since a definition waits for every owner.
 | three times the mean of whole waits | 137 | 2 |
 | **1.5 times the fourth longest of the last 32** | not counted | 0 |
 
-A mean fails because a shard that often closes first has many waits of 0. The price of any such rule is that it hides only what is unusual. That is why a slow link still shows, and why the leader's own sync had to leave the quorum.
+A mean fails because a shard that often closes first has many waits of 0. The price of any such rule is that it hides only what is unusual. It is now [bounded by what a takeover takes](slow-machines.md#late-closes). That is why a slow link still showed, and why the leader's own sync had to leave the quorum.
 
 **A death interrupts only requests.** A change of any owner used to end every guest's session, and each subscriber there then fetched the versions that it had missed from all shards. The write route and the feeds pass no other owner, so they now go on.
 

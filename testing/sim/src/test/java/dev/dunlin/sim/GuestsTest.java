@@ -16,11 +16,13 @@ import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Mutation;
 import dev.dunlin.plan.Relation;
+import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
 import dev.dunlin.sim.world.Delay;
 import dev.dunlin.sim.world.Layout;
 import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.Network;
+import dev.dunlin.sim.world.NodeProcess;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -154,6 +156,26 @@ class GuestsTest {
     assertThat(on(owners.getFirst()).status().wantsClients()).isTrue();
     assertThat(console.outcomes(putFor(owners.getFirst(), SECOND / 10))).containsOnly(Console.DONE);
     assertThat(console.countRows(on(owners.getFirst()), "SELECT * FROM t")).isEqualTo(rowCount);
+  }
+
+  /** Every commit of a narrow log waits for it, so no later record would make it sync. */
+  @Test
+  void aSpareThatBeginsToRestStillSyncsWhatItHasGot() {
+    Console narrow = Console.withSpares(6, 2, Settings.DEFAULT);
+    Database home = narrow.cluster.processes().getFirst().database();
+    Bystander.DEFINITIONS.forEach(sql -> narrow.define(home, sql));
+    Bystander bystander = new Bystander(narrow.scheduler, home);
+    narrow.scheduler.runFor(4 * SECOND);
+    List<NodeProcess> spares =
+        narrow.cluster.processes().stream()
+            .filter(node -> node.spareLagMillis().isPresent())
+            .toList();
+    assertThat(spares).hasSize(4);
+
+    narrow.rest(spares);
+
+    bystander.stopWriting();
+    assertThat(narrow.scheduler.poll(bystander::hasAllResults, 2 * SECOND)).isTrue();
   }
 
   @Test
