@@ -98,3 +98,10 @@ On 800 nodes with relays, some machines' tunnels queued for hundreds of millisec
 In the simulation above, where bytes cost little, the first fix gave 169 and 287 ms with 39 frames, and all three 170 and 257.
 
 **Not built: fewer copies for a relay's spares.** Leaving out the second would save two copies of nine. But if 5% of the machines are queued, both runners of some relay among 30 are slow in 7% of the epochs. With three runners it is 0.4%.
+
+## What is left
+
+- **An epoch has more than five bursts of frames.** Nine real nodes had about seven, since a worker's step can outlast the hold of `BatchingSender`. On 800, a relay also packed each large route by itself, and the later depths stayed apart.
+- **A result still takes five rounds.** No round was removed.
+- **The event loop's own work is flat.** Its largest single item, a sum over all kept rounds, had 3% of it and is gone.
+- The gap between a large cluster's syncs may cost a close a little. Without it two simulated runs had medians of 162 and 170 ms against 166 and 173, and one had a longer tail. It stays.
