@@ -58,6 +58,7 @@ Both builds ran `definitions.py --as-analyst` once, on three nodes and four busy
 |---|---|---|---|---|
 | before | 15.2, 1.9, 2.4 | 7.0, 3.0, 4.0 | 61, 7, 9 | 8.8%, none, none |
 | now | 1.8, 2.7, 2.6 | 2.6, 4.3, 3.0 | 7, 14, 3 | none |
+| at 3f3410d6b, once | 2.0 | 2.6 | 5 | none |
 
 The goal of 1 s is missed. The history grew to 1.8 million payments in these runs, and we take the time to be that of the builds' steps. We did not profile it.
 

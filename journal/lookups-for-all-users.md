@@ -46,6 +46,17 @@ To take lookups from inside an expression was only argued: the stores are then i
 
 The charging of CPU time also hashed the whole model every 2 s, in one turn. That was 428 of the workers' 6,467 samples. It now keeps what it has found until the plan changes, and had 24 of 879 in a shorter run.
 
+## On a quiet machine
+
+Five nodes of four cores took 420,000 payments a second, with phases of 13 s. The builds ran in turn. The figures are in ms.
+
+| | administrator, p50 | p99 | a user with only the view, p50 | p99 |
+|---|---|---|---|---|
+| before | 5.9, 5.2 | 14.4, 13.3 | 8.9, 7.5 | 25.7, 22.8 |
+| now | 5.0, 6.0, 5.1 | 14.9, 19.0, 15.0 | 5.5, 6.7, 5.8 | 21.8, 20.0, 17.3 |
+
+So the gap at p50 fell from 2.6 ms to 0.6. **The goal of a p99 of 10 ms is missed,** and an administrator gained nothing. We did not profile that tail.
+
 ## What is left
 
 In a cluster whose owners are at most half of its members, the shards' answers prove too little, so an ordinary user's lookup waits for a new version.

@@ -82,6 +82,7 @@ These runs had five nodes of four cores, alone on 32, at 100,000 payments a seco
 |---|---|---|---|---|
 | before the crowd was paced | 42, 38, 44 | 48, 51, 55 | 2,586, 1,892, 7,567 | 1,008, 1,437, 1,600 |
 | with both changes below, and others | 53, 45 | 52, 53 | 1,192, 532 | 155, 131 |
+| at 3f3410d6b | 46 | 56 | 640 | 155 |
 
 We had blamed the crowd's delay on subscribers that asked for room. A profile showed *reads* doing so. Each login and each `SUBSCRIBE` confirmed the catalog by a question to every shard, and each answer made the node walk all waiting reads, and for each of those all open questions.
 Confirmations are now shared once four are under way, and the count of open questions is kept. With 9,000 on three nodes and four busy cores, that alone took the rule's p99 from 4,546 to 2,350 ms while all connected, and from 2,175 to 705 while they reconnected. That is one run each.

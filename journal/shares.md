@@ -48,7 +48,9 @@ A build's step can make an epoch late, so builds are judged only after 2 s. We f
 | the next 6 s | 106, 87 |
 | the 6 s in which the view is tried again, and suspended again | 726, 654 |
 
-An earlier run at 80,000 a second refused nothing either. We have no run on a quiet machine, or on more than three nodes.
+An earlier run at 80,000 a second refused nothing either. We have no run on more than three nodes.
+
+One run on a quiet machine had three nodes of one core, and 160,000 a second. No write was refused. The rule's p99 was 75 ms with no costly view, 654 while the load rose, and then 92 and 212. Our time limit ended it before the view had come back.
 
 ## What is left
 
