@@ -55,7 +55,7 @@ final class Calls {
     List<Stop> called = stops.subList(0, 1 + (isInOwnRow ? RelayPaths.ACROSS : RelayPaths.UP));
     if (crew.isSpare()) {
       out.schedule(
-          crew.hedgeMillis(),
+          crew.hedgeMillis(0),
           () -> {
             if (!round.calls.isCalledByMate) {
               call(round, called);

@@ -44,8 +44,8 @@ final class Crew {
   }
 
   /** A shard's second spare waits twice as long as the first, so that they seldom both send. */
-  long hedgeMillis() {
-    return racing.hedgeMillis() * (1 + rank);
+  long hedgeMillis(long sendingMillis) {
+    return (racing.hedgeMillis() + sendingMillis) * (1 + rank);
   }
 
   private int findRank() {

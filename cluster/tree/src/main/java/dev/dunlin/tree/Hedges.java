@@ -9,12 +9,21 @@ import java.util.function.Consumer;
  * comes in time. While they stay late, it does not wait. See journal/terms-that-outlive-owners.md.
  */
 final class Hedges {
+  /**
+   * The owner's word follows all its other messages, so a spare allows it a millisecond to fold and
+   * send so many bytes of rows. See journal/bytes-between-nodes.md.
+   */
+  private static final double BYTES_PER_MILLI = 128 << 10;
+
   private final Crew crew;
   private final Trees.Outbox out;
   private final Consumer<Outgoing> release;
 
   /** In the order in which they got ready. */
   private final Deque<Outgoing> waiting = new ArrayDeque<>();
+
+  /** When an owner of usual speed has sent all the hops that this spare has had ready. */
+  private double sentByMillis = Double.NEGATIVE_INFINITY;
 
   private boolean isOwnerLate;
   private boolean isTimerSet;
@@ -29,6 +38,11 @@ final class Hedges {
     if (!isUnsent(ready)) {
       return;
     }
+    sentByMillis =
+        Math.min(
+            Math.max(sentByMillis, (double) ready.readyAtMillis) + (double) ready.bytes() / BYTES_PER_MILLI,
+            (double) (ready.readyAtMillis + crew.racing.askMillis()));
+    ready.dueAtMillis = ready.readyAtMillis + crew.hedgeMillis((long) sentByMillis - ready.readyAtMillis);
     if (isOwnerLate) {
       release.accept(ready);
     } else {
@@ -40,16 +54,16 @@ final class Hedges {
   void noteSentByMate(Round round, Stop stop) {
     round.noteSentByMate(stop);
     Outgoing own = round.outgoing(stop);
-    isOwnerLate &= own != null && out.nowMillis() - own.readyAtMillis >= crew.hedgeMillis();
+    isOwnerLate &= own != null && out.nowMillis() >= own.dueAtMillis;
   }
 
   void releaseAll() {
-    releaseReadyBy(Long.MAX_VALUE);
+    releaseDueBy(Long.MAX_VALUE);
   }
 
-  private void releaseReadyBy(long millis) {
+  private void releaseDueBy(long millis) {
     while (!waiting.isEmpty()
-        && (waiting.getFirst().readyAtMillis <= millis || !isUnsent(waiting.getFirst()))) {
+        && (waiting.getFirst().dueAtMillis <= millis || !isUnsent(waiting.getFirst()))) {
       Outgoing first = waiting.removeFirst();
       if (isUnsent(first)) {
         isOwnerLate = true;
@@ -67,10 +81,10 @@ final class Hedges {
     if (!isTimerSet && !waiting.isEmpty()) {
       isTimerSet = true;
       out.schedule(
-          Math.max(1, waiting.getFirst().readyAtMillis + crew.hedgeMillis() - out.nowMillis()),
+          Math.max(1, waiting.getFirst().dueAtMillis - out.nowMillis()),
           () -> {
             isTimerSet = false;
-            releaseReadyBy(out.nowMillis() - crew.hedgeMillis());
+            releaseDueBy(out.nowMillis());
             setTimer();
           });
     }

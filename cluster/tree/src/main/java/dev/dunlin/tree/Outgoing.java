@@ -18,6 +18,9 @@ final class Outgoing {
   final Stop stop;
   final long readyAtMillis;
 
+  /** On a spare, when the owner is late with this hop. */
+  long dueAtMillis;
+
   /** Any one thread may get them. Null once they are taken to be packed. */
   private @Nullable Supplier<List<LaneRows>> rows;
 
@@ -44,6 +47,7 @@ final class Outgoing {
     this.round = round;
     this.stop = stop;
     readyAtMillis = nowMillis;
+    dueAtMillis = nowMillis;
     rows = () -> Cover.merge(parts);
     bytes = Part.bytesOf(parts);
   }

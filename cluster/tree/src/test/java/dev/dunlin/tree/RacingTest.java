@@ -57,6 +57,22 @@ class RacingTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sparesWaitLongerForAnOwnerThatHasMoreToSend(boolean isLarge) {
+    Forest forest = new Forest(rosterOf(32));
+    List<NodeId> owners = forest.owners();
+    isPadded = _ -> isLarge;
+    runRound(forest, runner -> !owners.contains(runner));
+
+    forest.runFor(Forest.RACING.hedgeMillis() + 2, random);
+    assertThat(forest.sent.isEmpty()).isEqualTo(isLarge);
+
+    forest.runFor(Forest.RACING.askMillis() / 2, random);
+    requireDelivered(
+        forest, forest.trees.keySet().stream().filter(node -> !owners.contains(node)).toList());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 6, 32})
   void anyOneRunnerOfEachShardIsEnough(int width) {
     Forest forest = new Forest(rosterOf(width));
