@@ -83,6 +83,7 @@ class PromotionsTest {
     kill(owner);
     console.awaitUntil(() -> !standby.progress().isEmpty());
     assertThat(standby.progress().get(shard().id())).isLessThan(owner.safeCut());
+    assertThat(standby.logLines()).anyMatch(line -> line.contains("goes on from its spare"));
     console.scheduler.runFor(5 * SECOND);
   }
 
