@@ -69,6 +69,7 @@ The price is that a shard whose node is gone for good has its third copy 45 s la
 | the return | 281 to 325 | 387 | 0 |
 | the second kill | 278 to 454 | 520 | 0 |
 
+Eight more draws, an hour of changes to the trees and the trigger later, had no routing term either. But their kills had a p99 of 391 to 607 ms and a longest wait of 737, and we did not find which change cost that.
 While the standby that lagged still got the shard, each of four draws on 81 nodes had a routing term, and waits of 4.0 to 4.7 s.
 On 800 real nodes, a kill of 40 had 13 promotions and no routing term. But that cluster was overloaded before the kill, so it gives no waits.
 
