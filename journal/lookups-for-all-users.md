@@ -57,6 +57,10 @@ Five nodes of four cores took 420,000 payments a second, with phases of 13 s. Th
 
 So the gap at p50 fell from 2.6 ms to 0.6. **The goal of a p99 of 10 ms is missed,** and an administrator gained nothing. We did not profile that tail.
 
+Beside the model, on three nodes at 100,000 a second, the longest lookups took 1,062 and 393 ms before. In two later runs they took 114 to 287.
+In both of those the meters refused the model after about 3.5 s, as too slow for each row. The script used to hide a refusal, so the earlier runs may have ended in the same way.
+In a third run the `CREATE` had no answer when our time limit ended it, after about 30 s. We do not know why.
+
 ## What is left
 
 In a cluster whose owners are at most half of its members, the shards' answers prove too little, so an ordinary user's lookup waits for a new version.
