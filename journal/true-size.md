@@ -90,7 +90,7 @@ Steps of 4,096 rows would need about 40 minutes for an overdue hour at the true 
 
 ## Measured
 
-These are single runs of `true-size` with one shard, on four cores of a busy machine, with the files in memory. Nothing has been run at the true size, or on separate machines.
+These are single runs of `true-size` with one shard, on four cores of a busy machine, with the files in memory. The runs at the true size follow [below](#on-seven-real-machines).
 
 With `--share 0.04 --count 3000 --rate 4000 --late-retention`, the scenario shows both stalls of `5a00cb2b`:
 
@@ -169,4 +169,10 @@ The load was then ramped up over 160 s. This is one run of 285 s with no burst, 
 A last run on the same nodes was to time the builds. It began three minutes after the one above, with a ramp of only 40 s and 40 s of warm-up. **It failed, and timed nothing.**
 The steady load was already up to 15 s late, with refusals, and one owner was marked slow and handed over. During the first build, `filter`, results fell 35 s behind, and after 46 s its statement got "the cluster is not available". So did all later tasks.
 
-We have no profile of it. An owner at this size has so little CPU left that any extra work seems to tip it over, and it comes back slowly. That margin is the next thing to measure.
+We have no profile of it. We guessed that an owner at this size has no CPU left. The earlier profiles show that it [waited for the disk](files-beyond-the-cache.md). A smaller model then showed that [spares read whole runs for expiry](bugs/spares-read-whole-runs-for-expiry.md), and that [the steps of builds grew without bound](spare-time.md#steps).
+
+# On seven machines again
+
+## The question
+
+With a real page cache of about 1 GB for 8 GB of files, do those three fixes keep every task from getting writes refused, and what does each task take? The model only drops files from the cache now and then, and has one shard of a third of the size.

@@ -4,8 +4,6 @@
 
 **Cause.** The scan's thread has the workers' priority. It took 52% of the CPU time, and the worker, which often waits for the disk, got 22%.
 
-**Fix.** A scan that has run for a while waits while its shard has work left on two ended epochs. It still gets one turn for every eight epochs, so it ends under any load.
+**Fix.** A scan that has run for a while goes on only in [spare time](../spare-time.md). The first fix made it wait while its shard was two epochs late.
 
-A lower priority would be simpler. But the threads also run short queries, and an unprivileged thread cannot get its priority back, nor start one that has it.
-
-**Test.** `LongReadsTest`.
+**Test.** `BackgroundTest`.
