@@ -176,3 +176,7 @@ We have no profile of it. We guessed that an owner at this size has no CPU left.
 ## The question
 
 With a real page cache of about 1 GB for 8 GB of files, do those three fixes keep every task from getting writes refused, and what does each task take? The model only drops files from the cache now and then, and has one shard of a third of the size.
+
+## What it showed
+
+Nothing of that. The run [failed while it loaded its history](bugs/bulk-load-fills-owners-heaps.md), so the question is still open.

@@ -17,6 +17,15 @@ public final class Footprint {
 
   private static final int UNWEIGHED_TURNS_MAX = 8;
 
+  /** What finished epochs have shown of a row's cost fades over about so many rows. */
+  private static final double FADING_ROWS = 200_000;
+
+  /** As if so many more rows had cost nothing, so that one correction's storm is no trend. */
+  private static final double FREE_ROWS = 50_000;
+
+  /** The rows by which tables have changed, until operators have finished their epoch. */
+  private final Tally unfinishedRows = new Tally();
+
   /** Operators' rows, until their epoch is over and what is left of them has been weighed. */
   private final Tally inFlow = new Tally();
 
@@ -29,13 +38,17 @@ public final class Footprint {
   private int unweighedTurns;
   private volatile long stateBytes;
   private volatile long recentBytes;
+  private volatile long owedBytes;
+  private double finishedRows;
+  private double finishedRowsBytes;
+  private long bytesSinceFinish;
   private long handledBytes;
   private final AtomicLong inputBytes = new AtomicLong();
 
-  /** Bytes by epoch. */
+  /** Bytes or rows by epoch. */
   private static final class Tally {
     private final NavigableMap<Long, Long> byEpoch = new TreeMap<>();
-    private long bytes;
+    private long total;
 
     /** Each view adds in each epoch, so those bytes enter the map together. */
     private long lastEpochBytes;
@@ -48,7 +61,7 @@ public final class Footprint {
         lastEpoch = epoch;
       }
       lastEpochBytes += more;
-      bytes += more;
+      total += more;
     }
 
     private void settle() {
@@ -61,7 +74,7 @@ public final class Footprint {
     void forgetThrough(long epoch) {
       settle();
       while (!byEpoch.isEmpty() && byEpoch.firstKey() <= epoch) {
-        bytes -= byEpoch.pollFirstEntry().getValue();
+        total -= byEpoch.pollFirstEntry().getValue();
       }
     }
   }
@@ -78,6 +91,15 @@ public final class Footprint {
 
   public long recentBytes() {
     return recentBytes;
+  }
+
+  /**
+   * About what operators will make of the input that its tables have taken already. Tables are far
+   * quicker, and a write is acknowledged by them alone, so {@link #recentBytes} shows this too
+   * late.
+   */
+  public long owedBytes() {
+    return owedBytes;
   }
 
   /** The size of all the changes that it has ever made, sent or received. */
@@ -112,7 +134,9 @@ public final class Footprint {
   }
 
   /** The LSM tree counts these as recent for as long as it holds them. */
-  void addChanges(Batch rows) {
+  void addChanges(long epoch, Batch rows) {
+    unfinishedRows.add(epoch, rows.size());
+    publishOwed();
     newInputRows.addAndGet(rows.size());
     long bytes = RowBytes.onHeap(rows);
     inputBytes.addAndGet(bytes);
@@ -143,14 +167,32 @@ public final class Footprint {
     unweighedTurns = 0;
   }
 
-  /** {@code recoveryBytes} are kept until a cut is safe. */
-  void publish(long recoveryBytes) {
-    recentBytes = inFlow.bytes + keptByFlowBytes + recoveryBytes;
+  /** Operators have finished an epoch. {@code recoveryBytes} are kept until a cut is safe. */
+  void publish(long epoch, long recoveryBytes) {
+    recentBytes = inFlow.total + keptByFlowBytes + recoveryBytes;
+
+    long rowsBefore = unfinishedRows.total;
+    unfinishedRows.forgetThrough(epoch);
+    long rows = rowsBefore - unfinishedRows.total;
+    // An epoch with no input has had a step of a build or of expiry, which have their own pace.
+    if (rows > 0) {
+      double kept = FADING_ROWS / (FADING_ROWS + (double) rows);
+      finishedRows = kept * finishedRows + (double) rows;
+      finishedRowsBytes = kept * finishedRowsBytes + (double) bytesSinceFinish;
+    }
+    bytesSinceFinish = 0;
+    publishOwed();
+  }
+
+  private void publishOwed() {
+    owedBytes =
+        (long) ((double) unfinishedRows.total * finishedRowsBytes / (finishedRows + FREE_ROWS));
   }
 
   private void add(long bytes) {
     handledBytes += bytes;
     newChangeBytes.addAndGet(bytes);
     unweighedBytes += bytes;
+    bytesSinceFinish += bytes;
   }
 }

@@ -358,7 +358,7 @@ public final class ShardWorker {
               epoch,
               tables.shown(table, rows, epochCatalog.catalog(), widened),
               epochCatalog));
-      changes.values().forEach(footprint::addChanges);
+      changes.values().forEach(rows -> footprint.addChanges(epoch, rows));
       showExpired(epoch, epochCatalog);
       traceForSinks(epoch, changes, epochCatalog);
 
@@ -663,7 +663,7 @@ public final class ShardWorker {
     @Override
     public void epochFinished(long epoch) {
       check(epoch == flowed + 1, "epoch %d finished after %d", epoch, flowed);
-      footprint.publish(sent.bytes() + state.memtableBytes());
+      footprint.publish(epoch, sent.bytes() + state.memtableBytes());
       flowed = epoch;
       flowedRules = rulesOf(epoch);
       enterNextEpoch(epoch + 1);

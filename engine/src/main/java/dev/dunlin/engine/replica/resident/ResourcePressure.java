@@ -250,6 +250,10 @@ public final class ResourcePressure {
     if (holdsUpWrites && !localShards.owned().isEmpty()) {
       logHold(ownedBytesMax);
     }
+    // Each gateway bounds only its own writes, and a shard may get those of many.
+    holdsUpWrites |=
+        localShards.ownedWorkers().stream().mapToLong(each -> each.footprint().owedBytes()).sum()
+            > memory.recentBytesMax();
     shortages =
         (room.isShort() ? Shortage.DISK.bit() : 0)
             | (room.isSpent() ? Shortage.DISK_FOR_DELETES.bit() : 0)
