@@ -27,6 +27,7 @@ import dev.dunlin.engine.replica.epoch.Timeline;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.resident.Step;
+import dev.dunlin.engine.replica.shadow.Arrears;
 import dev.dunlin.engine.replica.shadow.Deliveries;
 import dev.dunlin.engine.replica.shadow.ExchangeRules;
 import dev.dunlin.engine.replica.shadow.Lead;
@@ -110,6 +111,7 @@ final class TermRuntime implements LocalShards.Listener {
   /** The feeds' rounds that have ended before this runner had the catalog of their epoch. */
   private final List<Step.Delivery> earlyFeeds = new ArrayList<>();
 
+  private final Arrears arrears = new Arrears();
   private long lastSafeCut;
   private boolean turnQueued;
   private long wakeAtMillis = Long.MAX_VALUE;
@@ -292,6 +294,7 @@ final class TermRuntime implements LocalShards.Listener {
 
   void abandon() {
     abandoned = true;
+    parts.resourcePressure().setArrearsBytes(0);
     if (owner != null) {
       owner.abandon();
     }
@@ -450,6 +453,10 @@ final class TermRuntime implements LocalShards.Listener {
       out.stranded(whyStranded.get());
       return;
     }
+    parts
+        .resourcePressure()
+        .setArrearsBytes(
+            deliveries.isEmpty() ? 0 : arrears.bytes(localShards.finished(), epochs.finished()));
     long due = epochs.advance();
     parts.majority().tookBarrier(epochs.lastBarrier(), epochs.standInCount());
     if (owner == null) {
@@ -596,6 +603,9 @@ final class TermRuntime implements LocalShards.Listener {
       }
       List<List<Section>> byShard =
           delivery.byShard().subList(firstIndex, firstIndex + shards.size());
+      if (!deliveries.isEmpty() && Routes.isForShards(route)) {
+        byShard.forEach(rows -> arrears.add(epoch, rows));
+      }
       if (route == Routes.WRITES) {
         epochs.writesArrived(epoch, byShard);
         if (spare != null) {

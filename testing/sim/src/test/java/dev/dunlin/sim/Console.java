@@ -64,13 +64,17 @@ final class Console {
 
   /** One in the shape of a large cluster, with a shard on every third node. */
   static Console withSpares(int nodes, int gridWidth, Settings settings) {
+    return withSpares(nodes, gridWidth, settings, _ -> {});
+  }
+
+  static Console withSpares(int nodes, int gridWidth, Settings settings, Consumer<Machine> setUp) {
     Delay quick = new Delay(100, 1000, 2_000);
     Delay sync = new Delay(2_000, 1000, 5_000);
     return new Console(
         new Layout(nodes, gridWidth, 1, 1, false, settings, quick, sync, quick, 100, 3),
         new SplittableRandom(1),
         Sharing.NONE,
-        machine -> machine.setSpeed(Speed.USUAL));
+        setUp.andThen(machine -> machine.setSpeed(Speed.USUAL)));
   }
 
   /** The same on virtual machines whose cores its nodes share, with a tunnelled network. */

@@ -46,6 +46,9 @@ public final class ResourcePressure {
   /** The joint limit on the heap still holds. */
   private static final double FAILOVER_GROWTH_MAX = 1.5;
 
+  /** Rows that wait for a worker cause several times their size in changes. */
+  private static final int ARREARS_IN_RECENT = 4;
+
   private static final long HOLD_LOG_GAP_MILLIS = 30_000;
 
   private final Environment environment;
@@ -65,6 +68,7 @@ public final class ResourcePressure {
   private boolean haveMostSpareMemory;
   private boolean areMostShortOfCpu;
   private long recentBytes;
+  private long arrearsBytes;
   private long nextHoldLogMillis = Long.MIN_VALUE;
   private long remedyPendingAt = Long.MIN_VALUE;
   private double inputRows;
@@ -124,6 +128,11 @@ public final class ResourcePressure {
    */
   public void setAbsentDiskRoomBytes(long bytes) {
     absentDiskRoomBytes = bytes;
+  }
+
+  /** Takes the size of the rows that wait for this owner, and that its spares are done with. */
+  public void setArrearsBytes(long bytes) {
+    arrearsBytes = bytes;
   }
 
   public boolean haveMostSpareMemory() {
@@ -246,7 +255,9 @@ public final class ResourcePressure {
     double growth = Math.min(localShards.ownedOverShare(), FAILOVER_GROWTH_MAX);
     long ownedBytesMax = Math.min(Math.round(growth * (double) recentBytesMax), onDiskBytesMax);
     boolean holdsUpWrites =
-        recentBytes - localShards.copiesRecentBytes() > ownedBytesMax || isOverdrawn;
+        recentBytes - localShards.copiesRecentBytes() + ARREARS_IN_RECENT * arrearsBytes
+                > ownedBytesMax
+            || isOverdrawn;
     if (holdsUpWrites && !localShards.owned().isEmpty()) {
       logHold(ownedBytesMax);
     }
@@ -277,7 +288,9 @@ public final class ResourcePressure {
           .observer()
           .log(
               "all writes wait for the next checkpoint: this node has %d MB of recent changes, and may have %d MB"
-                  .formatted(recentBytes >> 20, recentBytesMax >> 20));
+                  .formatted(
+                      (recentBytes + ARREARS_IN_RECENT * arrearsBytes) >> 20,
+                      recentBytesMax >> 20));
     }
   }
 
