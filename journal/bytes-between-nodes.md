@@ -42,8 +42,47 @@ We replayed the recording through each option. The figures leave out the pings, 
 As built, with a new context for each call, it takes 5.3 to 6.5 µs an event to compress and 4.8 to 5.7 to expand. At 1,875 events/s that is 2% of a core for each node. By the fit above, the tunnels save 18 µs an event.
 Columns are already packed into bits, so no general compressor reaches a third.
 
+On running nodes, in turns of 6 s at 10,000 events/s, the sockets carried 3,522 bytes an event without it, and 2,506 to 2,664 with it. Those figures include the pings.
+
 **Only clusters with spares compress.** Elsewhere a row makes one hop to one node, and five nodes are limited by their CPU.
 
 **Pings are never compressed.** Their padding is there to find a way that loses full packets, and zstd would shrink it to nothing.
 
 **A receiver expands 4 MiB at most,** and checks the size that a message declares before it allocates. Longer messages go as they are, since each MiB holds the event loop for about 3 ms.
+
+## The floor
+
+With every row on three runners and in seven logs, an event needs about 1,600 bytes: nine copies of 195 and six of 37, compressed, and two of its checkpoint. Relays that fold their rows take a little off that.
+If rows went straight to their three runners, it would be about 800. That is the price of the relays, which save far more in packets. **We did not reach the third that we had aimed for.**
+
+To send the upper hops to only two runners of a relay would save two copies in nine. But with 5% of the machines slow, both runners of some relay among 30 would be slow in 7% of the epochs, where all three are in 0.4%.
+
+## What did not land
+
+**A spare's wait that grows with the hop** (`806af4fc`). Each large message of the upper hops was sent over six times, and we blamed the owner's word to its spares, which follows all its other messages.
+That was mostly our setup: twelve nodes hedge after 4 ms and ask after 35, and were starved. We then gave them the 12 and 180 ms of a large cluster, and 300 views, and changed the rule every 6 s.
+
+| a spare waits 12 ms, and | bytes an event |
+|---|---|
+| no more | 1,157, 1,170, 1,119 |
+| 1 ms for each 128 KiB of rows | 1,226, 1,108 |
+| 1 ms for each 32 KiB | 1,129, 1,087 |
+| 1 ms for each 8 KiB | 1,057, 1,065 |
+| it hardly ever sends or asks | 1,050 |
+
+So hedges add a tenth here, and a longer wait delays the cover for an owner that stalls. Among 800 nodes a relay sends four times as much, through a tunnel. If the spares' packers are busy there, try this again.
+
+**Fewer TCP acknowledgments.** A link's connection carries data one way, so nearly every frame is answered by a bare acknowledgment. Each node sent these packets in a second, on loopback:
+
+| | data | their acknowledgments | confirmations | their acknowledgments |
+|---|---|---|---|---|
+| today | 236 | 187 | 35 | 25 |
+| `TCP_QUICKACK` off after each read | 233 | 151 | 35 | 24 |
+
+That is 8% of the packets, or about 4% of a tunnel's time. A delayed acknowledgment can also cost 40 ms when a window is small, and we could not time that on real machines.
+
+**Not tried.**
+
+- Spares could save their own checkpoints, in place of fetching the owner's. That would save a seventh of the bytes, and triple the work of encoding them.
+- Columns packed in whole bytes, with one plane for each byte, should suit zstd better than packed bits do.
+- Links could confirm after 512 KiB in place of 128. Each could then hold four times as much beyond the links' budget.

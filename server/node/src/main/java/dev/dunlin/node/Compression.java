@@ -8,6 +8,7 @@ import java.io.File;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +36,33 @@ final class Compression {
   @SuppressWarnings("ArrayRecordComponent") // Nobody changes the arrays, or compares the records.
   private record Done(byte[] message, byte[] compressed) {}
 
+  /** Counts the messages of all of a node's links. */
+  static final class Totals {
+    final LongAdder sentBytes = new LongAdder();
+    final LongAdder savedBytes = new LongAdder();
+  }
+
   private final BooleanSupplier isOn;
+  private final Totals totals;
 
   /** What was compressed since {@link #forget}, by its length. */
   private final Map<Integer, Done> recent = new HashMap<>();
 
-  Compression(BooleanSupplier isOn) {
+  Compression(BooleanSupplier isOn, Totals totals) {
+    this.totals = totals;
     this.isOn = isOn;
   }
 
-  /** Null if the message is to go as it is. */
+  /** Call as a message is sent. Null if it is to go as it is. */
   byte @Nullable [] compress(byte[] message) {
+    byte[] compressed = compressIfItPays(message);
+    int sentBytes = (compressed == null ? message : compressed).length;
+    totals.sentBytes.add(sentBytes);
+    totals.savedBytes.add(message.length - sentBytes);
+    return compressed;
+  }
+
+  private byte @Nullable [] compressIfItPays(byte[] message) {
     if (message.length < BYTES_MIN || message.length > BYTES_MAX || !isOn.getAsBoolean()) {
       return null;
     }

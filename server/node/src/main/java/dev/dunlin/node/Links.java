@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
 
 /**
  * A node's links to its peers. Each carries one lane's messages one way, in order and once, and is
@@ -95,7 +94,7 @@ final class Links implements Environment.Network, OutLink.Listener {
       Optional<Tls> tls,
       LoopThread eventLoop,
       Limits limits,
-      BooleanSupplier compresses,
+      Compression compression,
       Receiver receiver) {
     this.address = address;
     this.cluster = cluster;
@@ -104,7 +103,7 @@ final class Links implements Environment.Network, OutLink.Listener {
     this.limits = limits;
     this.receiver = receiver;
     budget = limits.budget();
-    compression = new Compression(compresses);
+    this.compression = compression;
     eventLoop.schedule(limits.sweepMillis(), this::sweep);
   }
 

@@ -59,6 +59,7 @@ public final class RunningNode implements AutoCloseable {
   private static final int FAILURE_EXIT_CODE = 70;
 
   private final NodeOptions options;
+  private final Compression.Totals linkTotals = new Compression.Totals();
   private final Guard guard;
 
   /** What {@link #close} closes, the newest first. */
@@ -248,6 +249,12 @@ public final class RunningNode implements AutoCloseable {
         "dunlin.links.waiting.bytes",
         "Messages that wait to be sent to peers",
         links::waitingBytes);
+    monitor.counter(
+        "dunlin.links.sent.bytes", "Messages sent to peers", linkTotals.sentBytes::doubleValue);
+    monitor.counter(
+        "dunlin.links.saved.bytes",
+        "What compression has taken off the messages sent to peers",
+        linkTotals.savedBytes::doubleValue);
     monitor.gauge(
         "dunlin.spare.lag.seconds",
         "How far the shard that it runs as a spare is behind its owner",
@@ -393,7 +400,14 @@ public final class RunningNode implements AutoCloseable {
     Links.Limits limits = Links.Limits.within(memory, 1 + Math.max(1, dataThreadCount));
     BiFunction<LoopThread, Links.Receiver, Links> newLinks =
         (loop, receiver) ->
-            new Links(address, cluster, tls, loop, limits, this::hasSpares, receiver);
+            new Links(
+                address,
+                cluster,
+                tls,
+                loop,
+                limits,
+                new Compression(this::hasSpares, linkTotals),
+                receiver);
     Function<String, LinkRouter.Carrier> newThread =
         name -> {
           LinkThread thread = keep(new LinkThread(name, eventLoop, new ToEngine(false), newLinks));
@@ -415,7 +429,7 @@ public final class RunningNode implements AutoCloseable {
             membershipThread,
             Links.Limits.within(memory, 1),
             // Long pings are padded to find a way that loses full packets, so they must stay long.
-            () -> false,
+            new Compression(() -> false, linkTotals),
             new ToEngine(true)),
         newThread.apply("bulk-links"),
         List.copyOf(data));

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class CompressionTest {
   private final Random random = new Random(3);
-  private final Compression compression = new Compression(() -> true);
+  private final Compression compression = new Compression(() -> true, new Compression.Totals());
 
   static byte[] compressible(int length, Random random) {
     byte[] message = new byte[length];
@@ -41,7 +41,8 @@ class CompressionTest {
     assertThat(compression.compress(noise)).isNull();
     assertThat(compression.compress(new byte[Compression.BYTES_MIN - 1])).isNull();
     assertThat(compression.compress(new byte[Compression.BYTES_MAX + 1])).isNull();
-    assertThat(new Compression(() -> false).compress(new byte[10_000])).isNull();
+    assertThat(new Compression(() -> false, new Compression.Totals()).compress(new byte[10_000]))
+        .isNull();
     for (int length : new int[] {Compression.BYTES_MIN, Compression.BYTES_MAX}) {
       assertThat(read(requireNonNull(compression.compress(new byte[length])))).hasSize(length);
     }

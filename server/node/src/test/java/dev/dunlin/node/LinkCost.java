@@ -68,7 +68,13 @@ final class LinkCost implements Links.Receiver {
 
   private Links links(Optional<Tls> tls, LoopThread eventLoop) {
     return new Links(
-        address.toString(), Peer.CLUSTER, tls, eventLoop, Peer.PATIENT, () -> false, this);
+        address.toString(),
+        Peer.CLUSTER,
+        tls,
+        eventLoop,
+        Peer.PATIENT,
+        new Compression(() -> false, new Compression.Totals()),
+        this);
   }
 
   /** A round puts one message on each link, so each is a frame of its own. */

@@ -41,7 +41,13 @@ final class Peer implements Links.Receiver, AutoCloseable {
   Peer(Address address, Address listen, Links.Limits limits, Consumer<ClientConnection> clients) {
     links =
         new Links(
-            address.toString(), CLUSTER, Optional.empty(), eventLoop, limits, () -> true, this);
+            address.toString(),
+            CLUSTER,
+            Optional.empty(),
+            eventLoop,
+            limits,
+            new Compression(() -> true, new Compression.Totals()),
+            this);
     linkListener =
         new LinkListener(
             listen, Optional.empty(), new Answer.Founded(roster(Address.loopbackRange(1, 3))));

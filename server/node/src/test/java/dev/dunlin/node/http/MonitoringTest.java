@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Lists;
 import dev.dunlin.node.Address;
+import dev.dunlin.node.Layout;
 import dev.dunlin.node.TestCluster;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -20,6 +21,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Metrics as a real Prometheus reads them, and how a node in trouble answers. */
 @Timeout(120)
@@ -116,6 +119,45 @@ class MonitoringTest {
       assertThat(node.get("/metrics").body()).contains("dunlin_ready 0.0");
       await(() -> node.get("/readyz?for=reads").statusCode() == 200);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void onlyAClusterWithSparesCompressesItsRowsAndNoneItsPings(int nodesPerShard) throws Exception {
+    int textLength = 500_000;
+    Layout layout = new Layout(1, nodesPerShard, Layout.GRID_WIDTH_DEFAULT, false);
+    try (TestCluster cluster = TestCluster.start(folder, 6, layout)) {
+      Caller node = Caller.plain(cluster.port(0));
+      node.sql("CREATE TABLE t (id INT PRIMARY KEY, note TEXT)");
+      // So far nearly all bytes are the zeros that pad the pings.
+      await(() -> sumOf("dunlin_links_sent_bytes_total", cluster) > 1_000_000);
+      assertThat(sumOf("dunlin_links_saved_bytes_total", cluster)).isLessThan(100_000);
+
+      node.sql("INSERT INTO t VALUES (1, repeat('x', %d))".formatted(textLength));
+
+      assertThat(node.sql("SELECT length(note) FROM t")).contains(String.valueOf(textLength));
+      double savedBytes = sumOf("dunlin_links_saved_bytes_total", cluster);
+      if (nodesPerShard == 1) {
+        assertThat(savedBytes).isZero();
+      } else {
+        assertThat(savedBytes).isGreaterThan(textLength);
+      }
+    }
+  }
+
+  private static double sumOf(String metric, TestCluster cluster) throws Exception {
+    double sum = 0;
+    for (int node = 0; node < cluster.size(); node++) {
+      sum +=
+          Caller.plain(cluster.port(node))
+              .get("/metrics")
+              .body()
+              .lines()
+              .filter(line -> line.startsWith(metric + " "))
+              .mapToDouble(line -> Double.parseDouble(line.substring(metric.length())))
+              .sum();
+    }
+    return sum;
   }
 
   private Process startPrometheus(TestCluster cluster, int port) throws IOException {
