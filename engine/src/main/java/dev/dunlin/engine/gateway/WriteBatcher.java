@@ -43,6 +43,12 @@ public final class WriteBatcher implements WriteRoute.Writers {
   /** With more rows for each shard, a write that is waited for gains too little by the route. */
   private static final int SHARD_ROWS_MAX = 32;
 
+  /**
+   * The same for a stream where no spare could race. Its pieces are applied while their epoch is
+   * open, and the route's rows only after that, so results come later. See journal/log-first.md.
+   */
+  private static final int UNRACED_SHARD_ROWS_MAX = 8;
+
   /** On one hop a smaller write is cheap by itself, and is saved far sooner that way. */
   private static final int BULK_ROWS_MIN = 32;
 
@@ -90,10 +96,13 @@ public final class WriteBatcher implements WriteRoute.Writers {
    */
   static boolean suits(SplitWrite write, boolean isStreamed, Roster roster) {
     int rowCount = write.request().mutation().rows().size();
+    int shardCount = roster.shards().size();
     boolean isWorthIt =
         roster.places().radices().size() > 1
-            ? isStreamed || rowCount <= SHARD_ROWS_MAX * roster.shards().size()
-            : isStreamed && rowCount >= BULK_ROWS_MIN;
+            ? isStreamed || rowCount <= SHARD_ROWS_MAX * shardCount
+            : isStreamed
+                && rowCount >= BULK_ROWS_MIN
+                && (roster.hasGuests() || rowCount <= UNRACED_SHARD_ROWS_MAX * shardCount);
     return isWorthIt
         && write.request().mutation() instanceof Mutation.Put put
         && !put.isPartial()

@@ -232,26 +232,30 @@ class WriteRouteTest {
   }
 
   @Test
-  void onOneHopOnlyAStreamOfBulkWritesWaitsForItsEpoch() {
+  void onOneHopOnlyAStreamWithFewRowsForEachShardWaitsForItsEpoch() {
     Console small = Console.quick(3, Settings.DEFAULT.withEpochMillis(500), 1L << 30);
     Checker audit = new Checker(small.cluster);
     Database database = small.cluster.processes().getFirst().database();
     small.define(database, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT)");
+    int rowCount = 40;
     long startMicros = small.scheduler.nowMicros();
     for (int count = 0; count < 5; count++) {
-      small.await(database.write(put("t", 0, KEYS, count)));
+      small.await(database.write(put("t", 0, rowCount, count)));
     }
+    // With ten rows for each shard, a stream's writes do not wait either.
+    assertThat(small.outcomes(stream(database, 60))).containsOnly(Console.DONE);
     assertThat(small.scheduler.nowMicros() - startMicros).isLessThan(250 * MILLISECOND);
 
     long recordsBefore = audit.inputRecordCount();
-    assertThat(
-            small.outcomes(
-                IntStream.range(0, 30)
-                    .mapToObj(count -> database.write(put("t", 0, KEYS, count)))
-                    .toList()))
-        .containsOnly(Console.DONE);
+    assertThat(small.outcomes(stream(database, rowCount))).containsOnly(Console.DONE);
     // In pieces, each write would have a record on three replicas of six shards.
     assertThat(audit.inputRecordCount() - recordsBefore).isLessThan(4 * 18);
+  }
+
+  private List<CompletableFuture<Database.Saved>> stream(Database database, int rowCount) {
+    return IntStream.range(0, 30)
+        .mapToObj(count -> database.write(put("t", 0, rowCount, count)))
+        .toList();
   }
 
   @ParameterizedTest
