@@ -14,9 +14,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class BinaryRecords implements Decoder.Format {
   /** Newer serializers can name the schema there, and then write the value with no header. */
-  private static final Pattern SCHEMA_HEADER =
-      Pattern.compile("__(key|value)_schema_id|apicurio\\.(key|value)\\.(global|content)Id");
+  private static final Set<String> SCHEMA_HEADERS =
+      Set.of(
+          "__key_schema_id",
+          "__value_schema_id",
+          "apicurio.key.globalId",
+          "apicurio.key.contentId",
+          "apicurio.value.globalId",
+          "apicurio.value.contentId");
 
   private static final int UUID_BYTES = 16;
 
@@ -65,7 +71,7 @@ final class BinaryRecords implements Decoder.Format {
   @Override
   public Decoder.Effect decode(ConsumerRecord<byte[], byte[]> record) {
     for (Header header : record.headers()) {
-      if (SCHEMA_HEADER.matcher(header.key()).matches()) {
+      if (SCHEMA_HEADERS.contains(header.key())) {
         return stallAt(
             record, SqlException.notSupported("a schema's id in the header " + header.key()));
       }

@@ -64,6 +64,10 @@ final class ChangeEvent {
     }
   }
 
+  TransactionMark mark() {
+    return TransactionMark.of(source, transaction);
+  }
+
   /** Where a read is in its snapshot, as in {@code first}, {@code true} or {@code last}. */
   String snapshot() {
     return source.getOrDefault("snapshot", "");

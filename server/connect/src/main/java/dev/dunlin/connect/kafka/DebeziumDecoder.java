@@ -1,5 +1,6 @@
 package dev.dunlin.connect.kafka;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.connect.kafka.Decoder.Effect;
@@ -49,6 +50,12 @@ final class DebeziumDecoder implements Decoder.Format {
   /** How the last record's values are written, or null if it has none that could be read. */
   private JsonRow.@Nullable Spelling valueSpelling;
 
+  /** The value that {@link #markOf} has read into the event, until that is decoded. */
+  private @Nullable Opened opened;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Opened(byte[] value, JsonRow.Spelling spelling) {}
+
   private final Map<Integer, CreatedKeys> createdKeys = new HashMap<>();
 
   private final Map<Integer, Long> snapshotsAllowedThrough;
@@ -70,6 +77,34 @@ final class DebeziumDecoder implements Decoder.Format {
   }
 
   @Override
+  public Optional<TransactionMark> markOf(ConsumerRecord<byte[], byte[]> record) {
+    byte[] value = record.value();
+    if (value == null) {
+      return Optional.empty();
+    }
+    try {
+      opened = new Opened(value, open(value));
+      return Optional.of(event.mark());
+    } catch (RuntimeException _) {
+      // An event with a bad row is still a part of its transaction.
+      return TransactionMark.of(valueEnvelope, value);
+    }
+  }
+
+  @Override
+  public void forgetLast() {
+    opened = null;
+  }
+
+  private JsonRow.Spelling open(byte[] value) {
+    Opened last = opened;
+    opened = null;
+    return last != null && Arrays.equals(last.value(), value)
+        ? last.spelling()
+        : valueEnvelope.open(value, event::read);
+  }
+
+  @Override
   public Effect decode(ConsumerRecord<byte[], byte[]> record) {
     valueSpelling = null;
     if (tombstones.take(record)) {
@@ -78,7 +113,7 @@ final class DebeziumDecoder implements Decoder.Format {
     if (record.value() == null) {
       return deleteByKey(record);
     }
-    JsonRow.Spelling spelling = valueEnvelope.open(record.value(), event::read);
+    JsonRow.Spelling spelling = open(record.value());
     valueSpelling = spelling;
     Optional<SqlException> foreign = doubts.ofOrigin(event);
     if (foreign.isPresent()) {
@@ -132,7 +167,7 @@ final class DebeziumDecoder implements Decoder.Format {
       return;
     }
     try {
-      var _ = valueEnvelope.open(record.value(), event::read);
+      var _ = open(record.value());
     } catch (SqlException _) {
       // It is among the rejects.
       return;

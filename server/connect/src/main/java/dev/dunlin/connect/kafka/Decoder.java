@@ -10,6 +10,7 @@ import dev.dunlin.plan.connect.Connector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,11 @@ final class Decoder {
   /** Decodes one format's records, which it gets in each partition's order. */
   interface Format {
     Effect decode(ConsumerRecord<byte[], byte[]> record);
+
+    /** What a record says of its database's transaction. Decoding it next parses nothing again. */
+    default Optional<TransactionMark> markOf(ConsumerRecord<byte[], byte[]> record) {
+      return Optional.empty();
+    }
 
     /** A partition is read again from an earlier place, which {@link #recall} may say more of. */
     void restart(int partition, boolean followsRecords);

@@ -74,7 +74,7 @@ final class SourceReader {
     ends = new PartitionEnds(shift, topic);
     writes = new SourceWrites(shift, ends);
     decoder = new Decoder(source, writes.table());
-    transactions = new UpstreamTransactions(source, transactionEnds, resent);
+    transactions = new UpstreamTransactions(source, transactionEnds, resent, decoder.format);
     familyWrites =
         SourceFamily.admits(source)
             ? Optional.of(new FamilyWrites(shift, writes, transactionEnds, topic.clusterId()))

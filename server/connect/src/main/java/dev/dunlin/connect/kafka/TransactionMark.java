@@ -45,13 +45,17 @@ record TransactionMark(
     } catch (SqlException _) {
       return Optional.empty();
     }
+    return Optional.of(of(source, transaction));
+  }
+
+  /** From the plain fields of an event's blocks of these names. */
+  static TransactionMark of(Map<String, String> source, Map<String, String> transaction) {
     // PostgreSQL's connector ends the other id with each event's own place in the WAL.
     String id = source.getOrDefault("txId", transaction.getOrDefault("id", ""));
     boolean isStreamed = source.getOrDefault("snapshot", "false").equals("false");
     Matcher sequence = SEQUENCE.matcher(source.getOrDefault("sequence", ""));
     boolean hasSequence = sequence.matches();
-    return Optional.of(
-        new TransactionMark(
+    return new TransactionMark(
             isStreamed ? id : "",
             number(transaction.get("data_collection_order")),
             tableOf(source),
@@ -59,7 +63,7 @@ record TransactionMark(
             hasSequence ? number(sequence.group(1)) : 0,
             hasSequence ? number(sequence.group(2)) : 0,
             number(source.get("ts_ms")),
-            LogPlace.of(source).filter(_ -> isStreamed)));
+            LogPlace.of(source).filter(_ -> isStreamed));
   }
 
   /** Whether its transaction was committed before the other's, so that Connect repeats it. */

@@ -25,7 +25,7 @@ final class UpstreamTransactions {
   private final Connector source;
   private final TransactionEnds ends;
   private final ResentEvents resent;
-  private final Envelope envelope;
+  private final Decoder.Format format;
   private final boolean isDebezium;
   private final boolean isActive;
   private final boolean mayTear;
@@ -40,11 +40,11 @@ final class UpstreamTransactions {
   private boolean isRepeating;
   private long takenAtMillis;
 
-  UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent) {
+  UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent, Decoder.Format format) {
     this.resent = resent;
     this.source = source;
     this.ends = ends;
-    envelope = new Envelope(source);
+    this.format = format;
     isDebezium = source.format().equals("debezium");
     isActive = SourceFamily.admits(source);
     mayTear = new Unchecked(source).has(Check.TRANSACTIONS);
@@ -59,13 +59,13 @@ final class UpstreamTransactions {
   /** Reading goes on after this record. */
   void recall(ConsumerRecord<byte[], byte[]> record) {
     if (isActive) {
-      newest = (record.value() == null ? resent.eventBefore(record) : markOf(record)).orElse(null);
+      newest = (record.value() == null ? resent.eventBefore(record) : format.markOf(record)).orElse(null);
     }
   }
 
   /** Looks at the next record, and ends the batch's transaction if that is of a later one. */
   void meet(ConsumerRecord<byte[], byte[]> record, SourceBatch batch) {
-    Optional<TransactionMark> event = markOf(record);
+    Optional<TransactionMark> event = format.markOf(record);
     isMetResent = isDebezium && resent.isResent(record, event);
     met = event.filter(_ -> isActive);
     if (!isMetResent && met.filter(mark -> !isOfNewest(mark) && !isRepeat(mark)).isPresent()) {
@@ -138,10 +138,6 @@ final class UpstreamTransactions {
 
   private boolean isRepeat(TransactionMark mark) {
     return newest != null && !mark.id().isEmpty() && !isOfNewest(mark) && mark.isBefore(newest);
-  }
-
-  private Optional<TransactionMark> markOf(ConsumerRecord<byte[], byte[]> record) {
-    return isDebezium ? TransactionMark.of(envelope, record.value()) : Optional.empty();
   }
 
   private SqlException stall(String why) {
