@@ -37,6 +37,30 @@ Later, five nodes of three cores ran the full set in a sandbox of their own, thr
 
 So it saves 2%, and not the 10% of the trial. At 480,000 events/s, all three earlier runs refused writes while they were cold. With log first none did, and two sustained the rate. So a slower way out of an overload was not seen again.
 
+## Large writes on one hop go directly again
+
+Near [the highest rate](cost-at-the-highest-rate.md) of five nodes, acknowledgments took three times as long as in format 8. The route makes a write wait for its epoch, and a busy cluster has long epochs.
+It gains two things: few records where writes have few rows for each shard, and rows that a spare can forward. A small cluster that gets large writes has a use for neither.
+So on one hop and without guests, a write with over 8 rows for each shard now goes directly. Only that limit was tried, and only with the benchmark's writes, which are above it.
+
+Two clusters of five nodes of three cores shared 32 cores that ran nothing else, one for each rate. The builds ran in turns, with the full set and right answers.
+
+```sh
+python3 bench/tollgate/make_queries.py --seed 91311 > q.sql
+./dunlin bench --queries q.sql --seed 91313 --nodes 5 --cores-per-node 3 --memory-per-node 7g \
+  --cards 2000000 --history 500000 --ramp 20s --warm-up 16s --for 16s --rate 440000
+```
+
+| three runs each, in ms | 180,000/s, route | directly | 440,000/s, route | directly |
+|---|---|---|---|---|
+| acknowledgment p50 | 44, 21, 23 | 19, 18, 18 | 109, 83, 90 | 28, 29, 28 |
+| acknowledgment p99 | 220, 87, 127 | 63, 68, 55 | 396, 218, 209 | 122, 115, 122 |
+| revision p50 | 113, 54, 64 | 62, 54, 57 | 189, 160, 162 | 152, 155, 146 |
+| revision p99 | 389, 139, 171 | 167, 150, 165 | 651, 394, 352 | 378, 322, 377 |
+| thousand events for a CPU-second | 19.8, 20.2, 20.9 | 19.7, 20.7, 20.7 | 37.1, 38.3, 38.4 | 39.3, 37.4, 40.0 |
+
+The host was busier in the route's first run. Without that run, results are about 10 ms sooner at p50, and their p99 and the CPU time are level. We had expected 50 ms.
+
 ## Choices
 
 Only the first way of each was built.
@@ -48,7 +72,7 @@ Only the first way of each was built.
 - **A record lists the ring.** Without that, a half replays only its own rows of a piece, and stores another outcome than the parent's checkpoint has.
 - **The time travels with the rows.** Otherwise every shard would have to log it every second, in case rows came.
 - **The majority is counted, with no bitmap.** Each guest has one host, so the hosts' counts add up. A host waits a sixth of an epoch at most for half of its guests. That delays only acknowledgments, and saves them a whole epoch.
-- **On one hop, only streams take the route.** A client that waits for each answer would wait ten times as long there. A producer with two writes unanswered on one node is not waiting.
+- **On one hop, only streams may take the route.** A client that waits for each answer would wait ten times as long there. A producer with two writes unanswered on one node is not waiting.
 
 ## Wrong guesses
 

@@ -69,6 +69,10 @@ The bound now goes by the values, and those machines held that rate for 120 s.
 
 A window's cache was also dropped at 256 MB, to bound the pause in which it grows. Only its index is ever copied, so only that has the limit now. By our arithmetic a ten-minute window would have hit it at 330,000 events/s on 20 shards.
 
+**Starting to count missed the processor's cache at every row.** At 720,000 events/s the thresholds took 2.3 of an event's 27 µs, and 0.8 more on standbys. A busy cell had two objects for its counters, and filled them by a walk of its chain.
+Since `5f5337203` the counters are ranges of a few large pages, and the cells that begin to count in a step are walked side by side.
+With only the 600 rules, `FlowBenchmark` went from 2.0 to 1.8 µs, and the caches from 46 to 50 bytes for a payment. With the full set it gained 1% at most. Both were side by side on a busy machine.
+
 ## Known weak points
 
 - A threshold does not share the rows of the join on the same key, which has other columns and another order.

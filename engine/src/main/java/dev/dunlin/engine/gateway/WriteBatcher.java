@@ -44,8 +44,8 @@ public final class WriteBatcher implements WriteRoute.Writers {
   private static final int SHARD_ROWS_MAX = 32;
 
   /**
-   * The same for a stream where no spare could race. Its pieces are applied while their epoch is
-   * open, and the route's rows only after that, so results come later. See journal/log-first.md.
+   * The same for a stream on one hop, where no spare could race. Larger pieces cost no more CPU
+   * than the route, and are acknowledged without waiting for their epoch. See journal/log-first.md.
    */
   private static final int UNRACED_SHARD_ROWS_MAX = 8;
 

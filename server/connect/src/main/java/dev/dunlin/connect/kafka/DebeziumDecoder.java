@@ -1,6 +1,5 @@
 package dev.dunlin.connect.kafka;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.dunlin.connect.kafka.Decoder.Effect;
@@ -12,6 +11,7 @@ import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.rows.json.FieldNames;
 import dev.dunlin.rows.json.JsonRow;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

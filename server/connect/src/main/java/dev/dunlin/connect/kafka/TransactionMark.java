@@ -56,14 +56,14 @@ record TransactionMark(
     Matcher sequence = SEQUENCE.matcher(source.getOrDefault("sequence", ""));
     boolean hasSequence = sequence.matches();
     return new TransactionMark(
-            isStreamed ? id : "",
-            number(transaction.get("data_collection_order")),
-            tableOf(source),
-            source.getOrDefault("name", ""),
-            hasSequence ? number(sequence.group(1)) : 0,
-            hasSequence ? number(sequence.group(2)) : 0,
-            number(source.get("ts_ms")),
-            LogPlace.of(source).filter(_ -> isStreamed));
+        isStreamed ? id : "",
+        number(transaction.get("data_collection_order")),
+        tableOf(source),
+        source.getOrDefault("name", ""),
+        hasSequence ? number(sequence.group(1)) : 0,
+        hasSequence ? number(sequence.group(2)) : 0,
+        number(source.get("ts_ms")),
+        LogPlace.of(source).filter(_ -> isStreamed));
   }
 
   /** Whether its transaction was committed before the other's, so that Connect repeats it. */

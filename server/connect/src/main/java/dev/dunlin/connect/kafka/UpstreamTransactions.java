@@ -40,7 +40,8 @@ final class UpstreamTransactions {
   private boolean isRepeating;
   private long takenAtMillis;
 
-  UpstreamTransactions(Connector source, TransactionEnds ends, ResentEvents resent, Decoder.Format format) {
+  UpstreamTransactions(
+      Connector source, TransactionEnds ends, ResentEvents resent, Decoder.Format format) {
     this.resent = resent;
     this.source = source;
     this.ends = ends;
@@ -59,7 +60,9 @@ final class UpstreamTransactions {
   /** Reading goes on after this record. */
   void recall(ConsumerRecord<byte[], byte[]> record) {
     if (isActive) {
-      newest = (record.value() == null ? resent.eventBefore(record) : format.markOf(record)).orElse(null);
+      newest =
+          (record.value() == null ? resent.eventBefore(record) : format.markOf(record))
+              .orElse(null);
     }
   }
 
