@@ -7,3 +7,4 @@
 **Fix.** A shard counts the rows that its operators have yet to finish, at what the rows of its finished epochs have caused. All writes wait while that is over the limit on recent changes.
 
 **Test.** `FootprintTest` checks the estimate. No test has the whole load.
+With the fix, seven nodes with heaps of 640 MB on four busy cores loaded 5.7 million payments under 1,000 views, with no `53200` and with right answers. Their logs still showed up to 197 MB of recent changes, against a limit of 80. We did not run that without the fix.
