@@ -99,6 +99,9 @@ In the simulation above, where bytes cost little, the first fix gave 169 and 287
 
 **Not built: fewer copies for a relay's spares.** Leaving out the second would save two copies of nine. But if 5% of the machines are queued, both runners of some relay among 30 are slow in 7% of the epochs. With three runners it is 0.4%.
 
+**The next run of 800 had all of this, and still fell behind.** Its hosts took 11% of the median machine, where they had taken 2%, so the two do not compare. Epochs were 316 ms apart, and a round took 80 to 150 ms even with few rows.
+We did not find out why. One guess is that a sender's word reaches its spares while its other messages still wait, so that nobody races them. Another is that among 30 relays some owner is late on nearly every hop, so each hop pays a spare's 12 or 24 ms. Relays have not been compared with the old grid among 800 nodes.
+
 ## What is left
 
 - **An epoch has more than five bursts of frames.** Nine real nodes had about seven, since a worker's step can outlast the hold of `BatchingSender`. On 800, a relay also packed each large route by itself, and the later depths stayed apart.

@@ -1,6 +1,8 @@
 package dev.dunlin.node;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import dev.dunlin.core.MalformedException;
@@ -28,6 +30,13 @@ final class Compression {
   static final int BYTES_MAX = 4 << 20;
 
   private static final int LEVEL = 1;
+
+  /** To make these for each message took 6% of an event loop. A link's thread lasts as its node. */
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL));
+
+  private static final ThreadLocal<ZstdDecompressCtx> EXPANDER =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   /** Netty's setting serves both libraries, so an operator has only one folder to name. */
   private static final File LIBRARY_FOLDER =
@@ -70,7 +79,7 @@ final class Compression {
     // The log seals a message for each keeper, so equal messages need not be one array.
     if (done == null || !Arrays.equals(done.message(), message)) {
       loadLibrary();
-      done = new Done(message, Zstd.compress(message, LEVEL));
+      done = new Done(message, COMPRESSOR.get().compress(message));
       recent.put(message.length, done);
     }
     return done.compressed().length < message.length ? done.compressed() : null;
@@ -93,7 +102,8 @@ final class Compression {
     byte[] message = new byte[(int) length];
     try {
       MalformedException.require(
-          Zstd.decompress(message, compressed) == length, "a compressed message is cut short");
+          EXPANDER.get().decompress(message, compressed) == length,
+          "a compressed message is cut short");
     } catch (ZstdException e) {
       throw new MalformedException("a compressed message is damaged: " + e.getMessage());
     }
