@@ -315,3 +315,7 @@ Epochs were 372 ms apart. The median machine was 49% idle, and a node used 0.33 
 
 1. **Their leaders kept the lead.** Their closes took 600 to 1,500 ms to commit, for minutes. The trigger of a takeover adapts to a shard's own past, and the spares were not ahead, since they wait for that log.
 2. **The network was the short resource, as far as we can tell.** A machine's tunnel is two single threads, which took 82% and 73% of a core on the one sound machine that we looked at. The median round trip was 4 ms, and 39 on the worst machine. So bytes matter more than we had thought.
+
+## The question for 800 nodes, a third time
+
+Do they hold the load once a slow leader stays deposed, only one runner sends each hop, and links are compressed? If so, what does the kill cost? The machines and the plan are as before, with default JVM options and no code cache.
