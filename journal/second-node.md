@@ -20,6 +20,8 @@ Only the first way of each was built.
   At first it did so only if asked. But one starved machine in 100 has 1% of the subscribers, which is the whole p99: on 120 nodes a freeze of 3 s left its subscribers 5 s late. Without spares every result waits for every node, so a second stream would gain nothing.
   The second node is on another machine, if the client knows one.
   A node may sum several versions into one. So a stream's version is taken only if that stream has also brought the last rows that were given.
+- **A client avoids a node that refuses or lags.** With `prefersFirst`, a refused write went to the same node again for as long as that said it was ready. In two runs of 800 nodes the oldest write's wait grew by a second each second, while the usual number of writes was saved, which fits that.
+  A node is now avoided for half a second after a refusal, and after each pong that lacks a version which another node had half a second earlier. If all are avoided, none is.
 
 ## What it costs
 

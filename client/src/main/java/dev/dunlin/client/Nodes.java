@@ -5,6 +5,7 @@ import dev.dunlin.client.protocol.Response;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,9 @@ final class Nodes implements Connection.Watcher {
   /** A client that prefers its first node stays connected to so many others, to turn to. */
   private static final int SPARES = 2;
 
+  /** A node is behind if it lacks a version that another had this long ago. */
+  private static final long BEHIND_NANOS = Duration.ofMillis(500).toNanos();
+
   private final ClientOptions options;
   private final Optional<Login> login;
   private final List<Place> places = new ArrayList<>();
@@ -39,6 +43,12 @@ final class Nodes implements Connection.Watcher {
 
   private int nextStart;
   private long version;
+
+  /** What {@link #version} was at {@link #markedAtNanos}, and at the mark before. */
+  private long markedVersion;
+
+  private long dueVersion;
+  private long markedAtNanos = System.nanoTime();
   private long membersKnownAt;
   private boolean membersAreSure;
   private boolean wantsMembers;
@@ -158,7 +168,15 @@ final class Nodes implements Connection.Watcher {
     boolean isLeftBehind = false;
     boolean asksMembers;
     synchronized (this) {
+      if (System.nanoTime() - markedAtNanos >= BEHIND_NANOS) {
+        dueVersion = markedVersion;
+        markedVersion = version;
+        markedAtNanos = System.nanoTime();
+      }
       version = Math.max(version, pong.version());
+      if (pong.version() < dueVersion) {
+        avoid(connection);
+      }
       long newest = places.stream().mapToLong(Place::rosterNumber).max().orElse(0);
       for (Place place : places) {
         if (connection.equals(place.connection())) {
@@ -185,6 +203,11 @@ final class Nodes implements Connection.Watcher {
     if (asksMembers) {
       var _ = connection.ask(new Request.Members()).whenComplete((status, _) -> learn(status));
     }
+  }
+
+  /** Its node has refused a write, or is behind. Often the others are not. */
+  synchronized void avoid(Connection connection) {
+    places.stream().filter(place -> connection.equals(place.connection())).forEach(Place::avoid);
   }
 
   @Override

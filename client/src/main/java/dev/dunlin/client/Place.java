@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node as one client sees it. {@link Nodes} guards it. */
 final class Place {
-  /** How long a node is left alone after its connection broke, if there is another. */
+  /** How long a node is left alone after it has failed a call, if there is another. */
   private static final Duration REST = Duration.ofMillis(500);
 
   /** From the least fit to take a call to the most. */
@@ -16,7 +16,7 @@ final class Place {
     UNPROVEN(0),
     /** It has never been ready on this connection, and would refuse a call at once. */
     STARTING(1),
-    /** It is slow to answer, or not ready. Mostly that is a new roster, which it will ride out. */
+    /** It is slow to answer, not ready, behind the others, or has just refused a write. */
     AILING(2),
     FIT(3);
 
@@ -44,6 +44,7 @@ final class Place {
   private boolean hasBeenReady;
   private long sinceNanos = System.nanoTime();
   private long rosterNumber;
+  private long avoidedUntilNanos = System.nanoTime();
 
   Place(
       String name,
@@ -72,7 +73,13 @@ final class Place {
     if (!isReady && !hasBeenReady) {
       return Fitness.STARTING;
     }
-    return isReady && (connection == null || !connection.isLate()) ? Fitness.FIT : Fitness.AILING;
+    boolean isWell = isReady && System.nanoTime() - avoidedUntilNanos >= 0;
+    return isWell && (connection == null || !connection.isLate()) ? Fitness.FIT : Fitness.AILING;
+  }
+
+  /** For a moment, calls go to other nodes, unless those are no better. */
+  void avoid() {
+    avoidedUntilNanos = System.nanoTime() + REST.toNanos();
   }
 
   /**

@@ -104,7 +104,14 @@ final class Retries {
    */
   Response attemptOnTwo(Request request) {
     Connection first = nextConnection();
-    CompletableFuture<Response> answer = first.ask(request);
+    CompletableFuture<Response> answer =
+        first
+            .ask(request)
+            .whenComplete((_, error) -> {
+              if (error instanceof SqlException failure && isRefusal(failure)) {
+                nodes.avoid(first);
+              }
+            });
     while (!isDoneWithin(answer, first.nanosUntilProbe())) {
       Optional<Connection> second =
           first.probeForStall() ? nodes.pickBeside(first, turn++) : Optional.empty();

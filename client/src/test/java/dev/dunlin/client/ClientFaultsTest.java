@@ -172,6 +172,26 @@ class ClientFaultsTest {
   }
 
   @Test
+  void aClientLeavesItsFirstNodeWhileThatRefusesWritesOrIsBehind() throws Exception {
+    nodes.forEach(node -> node.pong = READY);
+    connect(STEADY.withPrefersFirst(true));
+    awaitWriteOn(nodes.getFirst());
+    CompletableFuture<Saved> saved = write(1);
+    Call call = calls.take();
+    for (; call.node().equals(nodes.getFirst()); call = calls.take()) {
+      call.fail(SqlState.OVERLOADED);
+    }
+    call.save(1);
+    assertThat(saved.get().version()).isOne();
+
+    awaitWriteOn(nodes.getFirst());
+    nodes.getLast().pong = new Response.Pong(true, 1, 9);
+    awaitWriteOn(nodes.getLast());
+    nodes.getFirst().pong = new Response.Pong(true, 1, 9);
+    awaitWriteOn(nodes.getFirst());
+  }
+
+  @Test
   void aClientThatPrefersItsFirstNodeLeavesItOnlyForOneThatHasAnswered() throws Exception {
     nodes.forEach(node -> node.pong = READY);
     List<String> addresses = new ArrayList<>(nodes.stream().map(ScriptedNode::address).toList());
