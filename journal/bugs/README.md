@@ -20,7 +20,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 | [Disks](#disks) | 6 |  | 1 | 17 | 2 |  | 9 |  |  |
 | [Memory and CPU](#memory-and-cpu) |  |  |  | 45 |  |  | 2 | 1 |  |
 | [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 5 |  |
-| [Repeats of writes](#repeats-of-writes) | 5 | 7 | 18 | 1 |  | 4 |  | 6 |  |
+| [Repeats of writes](#repeats-of-writes) | 6 | 7 | 18 | 1 |  | 4 |  | 6 |  |
 | [Queries](#queries) | 11 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
 | [Retention and time](#retention-and-time) | 11 | 13 | 1 | 3 | 6 |  | 1 |  |  |
@@ -309,6 +309,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 
 **Missed case**
 
+- [A named write whose search has failed runs anew](failed-search-runs-anew.md)
 - [A name covers only the first of the statements that are sent together](name-covers-only-the-first-statement.md)
 - [A named `DELETE` that finds one row counts twice after a fault](named-search-of-one-row-counts-twice.md)
 - [A repeat that had become a search was applied again](repeat-that-searches-is-applied-again.md)
