@@ -53,6 +53,7 @@ A † means that kills lost unsynced bytes. A ‡ means that threads were held, 
 | doomed, catalog, keys † | `f47b1f79a` | 12020 | 75 doomed writes, 5 transactions, 22 keys | 6 | 4 + 2 | held |
 | counts †, 12 nodes | `310e9052d` | 12021 | 2,540 writes, 2,395 reads | 6 | 3 + 1 | held |
 | counts †, 4 nodes with no spares | `b66244f66` | 12022 | 9,956 writes, 1,288 reads | 6 | | held |
+| counts † | `b66244f66` | 12023 | 6,943 writes, 3,028 reads | 6 | 5 + 0 | held |
 
 The ledger run gave up on a recovery after 120 s. A held owner had asked to be out for being behind, which [lasts two minutes](../docs/operations/recover.md), and it was back just after the limit. So it ended after two faults. It was not run again.
 
@@ -99,5 +100,5 @@ The simulator passed all 88 new seeds that it was given, which is few:
 - The two late fixes of refusals need a write to be sent again at one moment. *Doomed* was not tried on a build without them, so its clean rows are weak evidence.
 - Storms beyond a few thousand rows for a key, the pacing of builds and scans, and all speeds.
 - Unsynced checkpoints and rosters, full disks, joins, drains and splits, upgrades with spares, and more than 12 nodes.
-- Code after `b66244f66`. The changes after `310e9052d`, which hold writes for lagging owners, ran only without spares.
+- Code after `b66244f66`, and any load near the bounds at which writes are held for a lagging owner.
 - Connectors, backups, `dunlin chaos`, and the *promises* checker, whose set-up did not end in nine minutes.
