@@ -111,6 +111,12 @@ A takeover costs a take-back too, so the middle rule lost where the owner was on
 | The stand-in keeps the log until the owner has kept up for a while | The owner's own writes, all commits and its guests' fresh reads need its lead. They would wait for seconds, and a hand-over serves them too |
 | Compare with the other shards' delays, through the barrier | It would find the owner that is always a little late. But there is no sharp line among 100 machines, and each move leaves a cold spare |
 
+On real processes, `stalls.py` had its 19 nodes, phases of 10 s, and seeds 6201 to 6203, with right answers. A bystander's quiet p99 was 189 to 191 ms.
+It was 183 to 247 ms with a slow, paused, killed or frozen node, so at most 1.31 times that. Its acknowledgments reached 1.55 times their quiet p99 in one phase, with a slow follower.
+
+**The next 800 real nodes still fell behind,** with their networks slow everywhere. About 110 owners asked to hand over while the views were made, and 35 more in the next three minutes. Only three nodes asked twice.
+So takeovers now count against an owner only while spares lead at most a twelfth of the logs. That bound is argued: no simulation has shown the storm, and no real run had the bound when this was written.
+
 ## A node that trails for good
 
 With 85% of a machine stolen, its simulated event loops fell ever further behind. Results did not wait, but a checkpoint needs all three replicas, so after 20 s all writes were refused.

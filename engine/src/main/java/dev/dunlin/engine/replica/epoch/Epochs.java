@@ -68,6 +68,9 @@ public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
   private static final long HURRY_MILLIS_MAX = 5_000;
 
+  private static final int FEW_STAND_INS = 3;
+  private static final int SHARDS_FOR_EACH_STAND_IN = 12;
+
   private final Ring ring;
   private final boolean isActive;
   private final LocalShards localShards;
@@ -459,9 +462,13 @@ public final class Epochs {
     safeCutWanted = Math.max(safeCutWanted, epochMin);
   }
 
-  /** See {@link Takeovers#isOftenDeposed}. */
+  /**
+   * Whether spares keep closing this node's epochs, while few other shards need that. If many do,
+   * all nodes are slow, as while thousands of views are planned, and no move would help.
+   */
   public boolean isOftenDeposed() {
-    return takeovers.isOftenDeposed();
+    return takeovers.isOftenDeposed()
+        && leadingSpares.size() <= Math.max(FEW_STAND_INS, shardCount() / SHARDS_FOR_EACH_STAND_IN);
   }
 
   /** Another node has closed this epoch. */
