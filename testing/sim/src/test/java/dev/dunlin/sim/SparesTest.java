@@ -263,9 +263,8 @@ class SparesTest {
 
   @Test
   void anOwnerThatCanNeverKeepUpGivesWayToItsSpare() {
-
     owner.machine().setSpeed(SLOW_ROWS);
-    assertThat(console.scheduler.poll(() -> !standby.progress().isEmpty(), 12 * SECOND)).isTrue();
+    assertThat(console.scheduler.poll(() -> !standby.progress().isEmpty(), 10 * SECOND)).isTrue();
   }
 
   @Test
