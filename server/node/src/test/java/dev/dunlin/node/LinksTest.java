@@ -115,6 +115,7 @@ class LinksTest {
     try (CuttingProxy proxy = new CuttingProxy(there, behindProxy, random, 600_000);
         Peer sender = peer(here, Peer.PATIENT);
         Peer receiver = new Peer(there, behindProxy, Peer.PATIENT, _ -> {})) {
+      sender.compresses = true;
       messages.forEach(message -> sender.send(there, message));
       for (byte[] message : messages) {
         assertThat(receiver.next()).as("seed " + seed).isEqualTo(ByteBuffer.wrap(message));
@@ -127,6 +128,7 @@ class LinksTest {
   void aRepetitiveMessageTravelsInFewerBytes() throws Exception {
     try (ServerSocket server = listen();
         Peer sender = peer(here, Peer.PATIENT)) {
+      sender.compresses = true;
       sender.send(there, new byte[100_000]);
       try (Socket link = welcome(server, TrafficClass.DATA)) {
         int header = new DataInputStream(link.getInputStream()).readInt();

@@ -33,6 +33,7 @@ final class Peer implements Links.Receiver, AutoCloseable {
   final BlockingQueue<ByteBuffer> events = new LinkedBlockingQueue<>();
   final Semaphore failedCalls = new Semaphore(0);
   final LoopThread eventLoop = new LoopThread("hub", guard);
+  volatile boolean compresses;
 
   Peer(Address address, Links.Limits limits, Consumer<ClientConnection> clients) {
     this(address, address, limits, clients);
@@ -46,7 +47,7 @@ final class Peer implements Links.Receiver, AutoCloseable {
             Optional.empty(),
             eventLoop,
             limits,
-            new Compression(() -> true, new Compression.Totals()),
+            new Compression(() -> compresses, new Compression.Totals()),
             this);
     linkListener =
         new LinkListener(
