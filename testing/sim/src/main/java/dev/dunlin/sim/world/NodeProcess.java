@@ -642,7 +642,10 @@ public final class NodeProcess {
         noteLoss(machine);
       } else if (line.startsWith(Engine.ASKS_FOR_ROUTING)) {
         check(mayLackRounds(), "a needless routing term: %s".formatted(line));
-        noteLoss(machine);
+        // While all owners stay, a request does not excuse what the new term disturbs.
+        if (!cluster.rosters().newest().routingTerms().formerOwners().isEmpty()) {
+          noteLoss(machine);
+        }
       } else if (line.startsWith("shard ")) {
         progress().keySet().stream()
             .filter(shard -> line.startsWith(Engine.reopens(shard)))
