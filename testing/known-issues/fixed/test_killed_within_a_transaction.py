@@ -3,7 +3,7 @@
 import json
 import time
 
-from rig import expect, until
+from rig import expect, spawn, until
 from scenes.bank import Bank
 
 TOTAL = "SELECT (SELECT sum(balance) FROM a), (SELECT sum(balance) FROM b)"
@@ -25,7 +25,9 @@ def test(cluster, debezium):
     bank.start_connect()
     seen = set()
     # Connect may take minutes to start on a busy machine, and that is not Dunlin's wait.
-    assert until(lambda: seen.update(cluster.must(TOTAL)) or len(debezium.kafka.read("shop.public.b")) > 200, 300)
+    in_kafka = spawn(until, lambda: len(debezium.kafka.read("shop.public.b")) > 200, 300)
+    until(lambda: seen.update(cluster.must(TOTAL)) or in_kafka.done(), 300, pause=0.01)
+    assert in_kafka.result()
     until(lambda: seen.update(cluster.must(TOTAL)) or (-1, 1) in seen, 55, pause=0.01)
     for record in debezium.kafka.read("shop.transaction")[:12]:
         print("NOTE", record.timestamp()[1], json.loads(record.value())["payload"])
