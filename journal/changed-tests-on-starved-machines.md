@@ -24,6 +24,7 @@ These verdicts come from reading, except where a run is named. No test was run a
 | `LongReadsTest` | Deleted with its rule. `BackgroundTest` checks that long tasks yield, still advance, and let a short one pass. Its tasks are stand-ins. The simulator's `LargeHistoryTest` still checks that a real scan holds back no write |
 | `halted_copy_ends_subscription.py` | Deleted. It demanded the difference, and the replace now gets `54000` while the subscriber goes on. `LargeReplaceTest` checks that for a full disk, though not the code of the error, since its author is killed. A copy that a flood halts has no test, and had none |
 | `LargeReplaceTest`, the `72000` | The same assertions, but the disks now fill after the switch. The guide states that limit |
+| `FullDiskTest.aReplaceDoesWithoutACopyThatCannotFit` | It was overlooked, and failed in CI, since it demands the old rule. A replacement is as strict if it demands the old query version, and still that no view is left building and that a `DELETE` succeeds |
 | `TermsTest` | A shard may now go back to its former owner within a routing term. It checks that the owner still counts as replaced |
 | `SpreadTest` | An interval of 500 ms is spread over 50 ms, and not 300. The default's case is unchanged |
 | `RollingUpgradeTest` | It demanded that old views keep a changed function. It now demands that just those views are replaced, and that subscribers get the difference. A view whose replace is refused must still keep the old function |
