@@ -319,3 +319,18 @@ Epochs were 372 ms apart. The median machine was 49% idle, and a node used 0.33 
 ## The question for 800 nodes, a third time
 
 Do they hold the load once a slow leader stays deposed, only one runner sends each hop, and links are compressed? If so, what does the kill cost? The machines and the plan are as before, with default JVM options and no code cache.
+
+## What the 800 showed the third time
+
+**They fell behind again,** and the answers were not checked. This was `f85b2933c`, with seeds 70361 to 70363. The hosts took 11% of the median machine, and 26% at the 90th percentile.
+The ramp had a p99 of 1.0 to 1.5 s up to 1.2 million events/s. At the full rate the oldest write was 2 to 15 s late. Refusals began around the kill, and the lag was 56 s when we ended the run.
+
+- Epochs were 316 ms apart, and half of the nodes had the last changes after 900 ms. A round took 80 to 150 ms, with a median round trip of 8 ms.
+- Two machines had each sent 6 to 7 GB, which we put at 3,300 bytes an event, twice [the design's](bytes-between-nodes.md). Spares' packers were 60% as busy as owners', so spares sent much.
+- Marks now ended after 10 s, and there was a roster every 5 s. One machine still owned shards that were 4 to 13 s behind.
+- The kill began no routing term, and its vote took 1.4 s.
+
+## The question for 800 nodes, a fourth time
+
+Do spares send so much because they wait only 12 ms for their owner, and does the traffic then feed itself? Are relays better than the grid there? Machines differ too much between runs, so the settings take turns on one running cluster.
+120 nodes cannot tell, since they hold the load with any of these settings that we have tried.
