@@ -233,7 +233,7 @@ class FullDiskTest {
 
   /** With its author gone, nothing cancels the replace at the reserve. */
   @Test
-  void aReplaceDoesWithoutACopyThatCannotFit() {
+  void aReplaceWhoseCopyCannotFitIsGivenUp() {
     limitDisks();
     console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
     String replace =
@@ -253,8 +253,10 @@ class FullDiskTest {
     console.scheduler.runFor(180 * SECOND);
 
     assertThat(database().viewStates()).isEmpty();
-    assertThat(database().catalog().find("g").orElseThrow().queryVersion()).isEqualTo(2);
+    assertThat(database().catalog().find("g").orElseThrow().queryVersion()).isEqualTo(1);
     assertThat(write("DELETE FROM t WHERE k = 0")).isEqualTo(Console.DONE);
+    assertThat(console.countRows(database(), "SELECT v FROM g"))
+        .isEqualTo(console.countRows(database(), "SELECT DISTINCT v FROM t"));
   }
 
   private void joinWithCards() {
