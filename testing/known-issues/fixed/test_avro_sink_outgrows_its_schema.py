@@ -3,6 +3,7 @@
 import json
 import re
 
+import pytest
 from rig import expect, until
 from scenes.avro import Registry
 
@@ -30,6 +31,7 @@ def check(kafka, first_digits):
     expect(until(lambda: precision() >= 9, 10), f"1234567.89 stays in the topic as a decimal of {precision()} digits")
 
 
+@pytest.mark.race
 def test(kafka):
     check(kafka, 6)
 

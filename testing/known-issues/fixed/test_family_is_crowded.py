@@ -9,6 +9,7 @@ COUNTS = "SELECT " + ", ".join(f"(SELECT count(*) FROM {table})" for table in TA
 
 
 @pytest.mark.parametrize("rows,turns", [(350, 12), (2000, 2)])
+@pytest.mark.race
 def test(cluster, debezium, rows, turns):
     bank = Bank(cluster, debezium, TABLES, rows=2)
     for table in TABLES:

@@ -1,5 +1,6 @@
 """A sink's empty table refers to itself. A first snapshot that satisfies the foreign key must arrive."""
 
+import pytest
 from rig import expect, until
 from scenes.pair import Pair
 
@@ -16,6 +17,7 @@ def run(cluster, count):
     expect(is_there, f"the sink shows {pair.state('k')}")
 
 
+@pytest.mark.race
 def test(cluster):
     run(cluster, 20_000)
 

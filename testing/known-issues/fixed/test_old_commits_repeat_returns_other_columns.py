@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 from rig import expect
 from scenes.old import old_launcher
 
@@ -26,6 +27,7 @@ def run(cluster, is_old):
     expect(again.rows == [(1, 3, 500)] or again.error == "40003", f"the repeat got {again}")
 
 
+@pytest.mark.race
 def test(cluster):
     run(cluster, True)
 

@@ -3,6 +3,7 @@
 import signal
 import time
 
+import pytest
 from rig import expect, spawn, until
 from rig.releases import released_launcher
 
@@ -42,6 +43,7 @@ def repeat_across_a_stop(cluster, first_launcher):
     expect(is_right, f"the repeats give {answers}, and the view has {sums} after {texts}")
 
 
+@pytest.mark.race
 def test(cluster):
     repeat_across_a_stop(cluster, released_launcher("5074c773"))
 
