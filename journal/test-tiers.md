@@ -72,18 +72,17 @@ At that commit the case fails in six runs of six, in three JVMs, each with a lon
 
 The meters' clock was left alone. It is already a parameter, `MeterHost`, which reads 0 in the simulator. `CarelessTest` uses the real one, since that is what it tests.
 
-### Seven that are not shown to be steady
+### Six that are not shown to be steady
 
 A second whole run, at a load of up to 360, failed eight Python cases. These files had joined CI that day, and failed in one run or both, so they are marked `race` and stay out until each has a diagnosis.
 
 | test | how it failed |
 |---|---|
 | `upgrade_forgets_a_named_definition` | In both runs. The second time the repeated replace had no answer in 90 s |
-| `transaction_timeout_stops_the_copy` | In both runs, the copy had not ended in time |
 | `first_snapshot_of_a_tree_stalls` | The sink stalled on a foreign key, which is the bug that it tests |
 | `avro_sink_outgrows_its_schema` | It read no record |
 | `killed_within_a_transaction` | A source already existed, as after a repeated statement |
 | `family_is_crowded` | A source could not check its database |
 | `old_commits_repeat_returns_other_columns` | See above |
 
-`connectors_resume_over_the_upgrade` could not reach Kafka once, and stays in.
+Two older ones stay in. `connectors_resume_over_the_upgrade` could not reach Kafka once, and the copy of `transaction_timeout_stops_the_copy` had not ended in time in both runs.

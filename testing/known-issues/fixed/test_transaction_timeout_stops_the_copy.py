@@ -27,7 +27,6 @@ def check(cluster, monkeypatch, setting, limit):
 
 
 @pytest.mark.parametrize("limit", ["400ms", "3s"])
-@pytest.mark.race
 def test(cluster, monkeypatch, limit):
     check(cluster, monkeypatch, "transaction_timeout", limit)
 
