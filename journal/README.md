@@ -16,6 +16,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [node-runtime](node-runtime.md) | A node's garbage collector and threads | |
 | [upgrades-keep-views](upgrades-keep-views.md) | Why format 9 reads format 8's stores and rebuilds nothing | |
 | [what-the-redesigns-agree-on](what-the-redesigns-agree-on.md) | The rules that runners, new stores and scans share, and the stages for 800 nodes | |
+| [cases-left-out-of-the-manual](cases-left-out-of-the-manual.md) | Why rare cases left the guides, and their full text | |
 
 ## Membership and placement
 
@@ -55,6 +56,9 @@ The last column says what of an entry has been replaced, and where to read on.
 | [log-first](log-first.md) | Bulk writes are logged before they are routed. | |
 | [takeover](takeover.md) | A spare closes a stalled owner's epochs with no roster | |
 | [terms-that-outlive-owners](terms-that-outlive-owners.md) | One runtime for owners and spares, and three ways to send a hop | |
+| [relays](relays.md) | One relay for each row of the grid, spares that count acknowledgments, and copies that only made queues longer | |
+| [bytes-between-nodes](bytes-between-nodes.md) | Where an event's 2,800 bytes go, why links use zstd, and what did not help | |
+| [compiling-on-many-nodes](compiling-on-many-nodes.md) | What the compilers do in a node's first minutes, and five ways to make them do less | |
 
 ## Failover and moves
 
@@ -71,6 +75,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [gateways-through-faults](gateways-through-faults.md) | Keeping subscribers and writers going through a failure | |
 | [late-results-after-a-change-of-nodes](late-results-after-a-change-of-nodes.md) | Why results came late after a subscriber changed nodes | |
 | [reads-at-a-standstill](reads-at-a-standstill.md) | Answering reads while no epoch can close | |
+| [deaths-and-returns](deaths-and-returns.md) | Where a kill's 10 s went, replays with no routing term, five of nine, and closer checkpoints on five nodes | |
 
 ## Backups
 
@@ -99,6 +104,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [remembered-outcomes](remembered-outcomes.md) | Remembering a write in a few bytes, where each has one row for a shard | |
 | [beyond-memory](beyond-memory.md) | State of several times the memory, and the goal that it missed | |
 | [true-size](true-size.md) | Long reads and expiry over six hours of history | |
+| [files-beyond-the-cache](files-beyond-the-cache.md) | Files that are eight times the page cache | |
+| [records-by-release](records-by-release.md) | The tags and fields that formats 4 to 9 added | |
 
 ## Retention and time
 
@@ -194,6 +201,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [true-costs](true-costs.md) | Each view pays for its own functions | |
 | [shares](shares.md) | A view that is over its owner's share stops before payments do | |
 | [slow-machines](slow-machines.md) | The length of epochs with spares, which nodes are marked slow, and when spares rest | |
+| [memory-accounts](memory-accounts.md) | One tree counts the heap, and each user keeps its own rule | |
+| [spare-time](spare-time.md) | Long work in the time that the stream leaves | |
 
 ## Clients and access
 
@@ -250,6 +259,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [conditions-without-an-index](conditions-without-an-index.md) | Cheaper filters and projections for unlike views | |
 | [short-epochs-for-readers](short-epochs-for-readers.md) | Why each query waited 20 ms on an idle cluster | |
 | [what-is-left-of-an-event](what-is-left-of-an-event.md) | A flat profile, and why 1.4 times is missed | |
+| [cost-at-the-highest-rate](cost-at-the-highest-rate.md) | The highest rates beside the last release and Flink, and why 1.4 times is missed again | |
 
 ## Benchmarks and their runs
 
@@ -313,3 +323,5 @@ The last column says what of an entry has been replaced, and where to read on.
 | [changed-tests-of-the-first-stages](changed-tests-of-the-first-stages.md) | Which tests and promises became looser with spares, wide logs and late guests | |
 | [promises-checked-under-takeover](promises-checked-under-takeover.md) | The promises on real nodes while leaders are paused | |
 | [changed-tests-of-takeover](changed-tests-of-takeover.md) | Which tests became looser with log first and takeover | |
+| [promises-checked-on-starved-machines](promises-checked-on-starved-machines.md) | The promises under lagging runners, replays, relays and lost syncs, and new operators across an upgrade | |
+| [changed-tests-on-starved-machines](changed-tests-on-starved-machines.md) | A second look at the tests that this work changed | |

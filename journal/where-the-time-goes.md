@@ -334,3 +334,30 @@ The ramp had a p99 of 1.0 to 1.5 s up to 1.2 million events/s. At the full rate 
 
 Do spares send so much because they wait only 12 ms for their owner, and does the traffic then feed itself? Are relays better than the grid there? Machines differ too much between runs, so the settings take turns on one running cluster.
 120 nodes cannot tell, since they hold the load with any of these settings that we have tried.
+
+## What the turns showed
+
+**Our guess was mostly wrong: a longer wait saved a quarter of the bytes, and no time.** This was `c299ab0e9` with settings read from a file (`cba2ab15c`, parked), and seeds 70371 and 70372. The hosts took 8% of the median machine, 35% at the 90th percentile, and 59% of the worst.
+
+| a spare's wait, and the wait before an ask | MB/s that a machine sent, in two turns | the last subscriber's p50 in ms, after the recovery | p99 |
+|---|---|---|---|
+| 12 and about 190 ms, the defaults | 37, 34 | 1,022 to 1,164 | 1,337 to 1,549 |
+| 40 and 400 | 31, 25 | 1,068 to 1,195 | 1,670 to 1,695 |
+
+Each first turn was still catching up. The waits are for stretches of 5 s, three with the defaults and two without, and for one generator's share.
+
+The turns with the grid told nothing, since two stalls fell into the run. The first began under the longer waits, and the second as the defaults' turn ended.
+
+1. One owner lacked a round that nobody kept any more, and asked for a routing term. Subscribers had no version for about 45 s.
+2. While the cluster caught up, a shard with no running spare spent 23 s on one epoch.
+
+The lag reached 78 s. **Then the cluster caught up under the full load,** which none of the three earlier runs had done before we ended them, and held it for its last 30 s. This was the first run whose writers [leave a node that refuses](second-node.md). It had no kill.
+The answers were right, with 4.3 million rows compared. Over the measured 100 s the p50 and p99 were 1,895 and 35,712 ms, and 14% of the inputs were refused at least once.
+
+### What stands in the way of 800 nodes
+
+- **A quiet epoch takes about a second,** where 120 nodes take 170 to 300 ms. Each of five rounds takes 130 to 190 ms, at a median round trip of 10 ms. We have not explained that, and have not traced one round hop by hop.
+- **The slowest leader.** Nine in ten closes are committed after 49 ms, and the barrier reaches half of the nodes after 217.
+- **A routing term costs 45 to 70 s** under the full load, and a starved machine can still cause one.
+- **Nine copies of each row.** The floor is 195 bytes an event, and the machines sent about 2,300.
+- No run has set today's code beside the release among 800 nodes. The release's best run, on quieter hosts, was better than all four of these.

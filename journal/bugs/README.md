@@ -16,22 +16,22 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 
 | area | missed case | order | stale state | bound | meaning | identity | wait | report | test |
 |---|---|---|---|---|---|---|---|---|---|
-| [Membership and failover](#membership-and-failover) | 12 | 5 | 4 |  |  | 1 | 6 | 4 |  |
+| [Membership and failover](#membership-and-failover) | 14 | 7 | 5 |  |  | 1 | 7 | 4 |  |
 | [Disks](#disks) | 6 |  | 1 | 17 | 2 |  | 9 |  |  |
-| [Memory and CPU](#memory-and-cpu) |  |  |  | 45 |  |  | 2 | 1 |  |
+| [Memory and CPU](#memory-and-cpu) |  |  |  | 48 |  |  | 2 | 1 |  |
 | [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 5 |  |
 | [Repeats of writes](#repeats-of-writes) | 6 | 7 | 18 | 1 |  | 4 |  | 6 |  |
 | [Queries](#queries) | 11 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
-| [Retention and time](#retention-and-time) | 11 | 13 | 1 | 3 | 6 |  | 1 |  |  |
-| [Subscribers](#subscribers) | 7 | 4 | 6 | 6 |  | 6 | 1 | 6 |  |
+| [Retention and time](#retention-and-time) | 11 | 13 | 1 | 4 | 6 |  | 1 |  |  |
+| [Subscribers](#subscribers) | 7 | 5 | 6 | 6 |  | 6 | 1 | 6 |  |
 | [Clients, commands and the console](#clients-commands-and-the-console) | 13 | 6 | 9 |  | 15 | 9 | 3 | 14 |  |
-| [Access](#access) | 17 | 1 | 7 | 2 |  | 3 |  | 1 |  |
+| [Access](#access) | 18 | 1 | 7 | 2 |  | 3 |  | 1 |  |
 | [Kafka sources](#kafka-sources) | 18 | 13 | 5 | 4 | 7 | 6 | 2 | 3 |  |
 | [Debezium](#debezium) | 8 | 15 | 7 | 1 | 10 | 9 | 6 | 1 |  |
 | [Following PostgreSQL](#following-postgresql) | 6 | 7 |  | 3 |  | 2 | 5 |  |  |
 | [Sinks](#sinks) | 23 | 6 | 9 | 4 | 6 | 9 | 7 | 5 |  |
-| [Backups and dumps](#backups-and-dumps) | 6 | 1 | 10 | 1 | 3 | 5 | 1 | 1 |  |
+| [Backups and dumps](#backups-and-dumps) | 6 | 1 | 10 | 1 | 3 | 5 | 1 | 2 |  |
 | [Upgrades](#upgrades) | 12 | 1 | 12 | 4 | 5 | 1 | 1 |  |  |
 | [Tests](#tests) |  | 1 |  |  |  |  |  |  | 8 |
 
@@ -45,8 +45,10 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [Shards stay uneven when machines get more nodes](growth-stays-uneven.md)
 - [A minority acknowledges the repeat of a commit](minority-acknowledges-a-repeat.md)
 - [A minority acknowledges new writes](minority-acknowledges.md)
+- [One machine voted sound nodes out](one-machine-votes-sound-nodes-out.md)
 - [All replicas of a shard drift into one zone](replicas-drift-into-one-zone.md)
 - [A member that has lost its vote cannot help when it is back](returned-member-has-no-vote.md)
+- [Returned nodes took other seats, and running spares were moved](returned-nodes-take-other-seats.md)
 - [`salvage` gives an empty cluster](salvage-gives-an-empty-cluster.md)
 - [`dunlin.shards` failed on a node with no catalog](system-tables-need-a-catalog.md)
 - [A founder that is left out counts as wiped](unnamed-founder-counts-as-wiped.md)
@@ -57,7 +59,9 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [Drains are taken that can never end](drains-hang.md)
 - [A host stopped when a roster removed its guest](host-writes-to-a-removed-guest.md)
 - [A copy of a shard stopped its node if the next checkpoint came first](late-copy-stops-its-node.md)
+- [A promotion that ended a feed's round stopped the node](promotion-ends-a-feeds-round.md)
 - [`remove-node` acts as if forced, or long after it failed](remove-node-acts-as-if-forced.md)
+- [A spare that began to rest left a record unsynced](resting-spare-leaves-a-record-unsynced.md)
 - [A spare was promoted ahead of its own log](spare-is-promoted-ahead-of-its-log.md)
 
 **Stale state**
@@ -66,6 +70,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A node that is cut off gives old definitions as current, and rows after a revoke](cut-off-node-gives-old-definitions.md)
 - [Old or empty folders bring back an old roster](old-folders-bring-back-an-old-roster.md)
 - [A promotion began a routing term for a round that nobody needed](promotion-begins-a-needless-routing-term.md)
+- [A node that had once been out began a routing term when it was promoted](returned-node-begins-a-routing-term.md)
 
 **Identity**
 
@@ -78,6 +83,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A new cluster never starts](founding-names-a-minority.md)
 - [Hand-overs kept a replay from ending](hand-overs-keep-a-replay-from-ending.md)
 - [A stuck disk or link stops all writes, and nobody is voted out](stuck-disks-and-links-stop-all-writes.md)
+- [A replica that trailed stopped all writes](trailing-replica-stops-all-writes.md)
 - [Two owners that froze together held a round up](two-frozen-owners-hold-a-round.md)
 
 **Report**
@@ -143,6 +149,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 
 **Bound**
 
+- [A bulk load fills the heaps of owners that lag](bulk-load-fills-owners-heaps.md)
 - [A long catalog query holds up its node's other clients](catalog-query-holds-up-others.md)
 - [After a large write of wide rows, all writes are refused for memory](closed-runs-fill-the-heap.md)
 - [A crowd of `COPY`s fills a small heap, and one of wide rows is refused](copies-fill-the-heap.md)
@@ -171,8 +178,10 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [Pairs of small keys stall the event loop](pairs-of-small-keys-stall-the-event-loop.md)
 - [Binding and planning ignored the time-out, and held up others](planning-ignores-the-time-out.md)
 - [A query of no table stops its node, or blocks all its reads](query-of-no-table-has-no-meter.md)
+- [Repeated writes could fill a worker](repeats-fill-a-worker.md)
 - [The shares of requests add up to more than the heap](requests-together-fill-the-heap.md)
 - [A `RETURNING` with many long columns ends its node](returning-many-long-columns.md)
+- [Rows piled up on owners that their spares had outrun](rows-pile-up-on-lagging-owners.md)
 - [Samples of long keys filled the heap](sampled-keys-fill-the-heap.md)
 - [A statement's texts were counted from 16 samples](sampled-texts-are-miscounted.md)
 - [A setting fills the heap](setting-fills-the-heap.md)
@@ -372,13 +381,13 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 **Missed case**
 
 - [Clauses after parentheses were applied after those inside](clauses-after-parentheses.md)
-- [A correlated subquery gets an internal error](negative-id-breaks-the-catalog.md)
 - [A dropped column still decides ties](dropped-column-breaks-ties.md)
 - [Functions in a CHECK, and arrays of times](functions-and-arrays-first-faults.md)
 - [A subquery cannot read a column that a grouped primary key decides](grouped-key-misses-a-subquery.md)
 - [Good grouped statements were refused](grouped-subquery-in-a-window.md)
 - [A guarded division by zero in a subquery refused its view](guarded-division-in-a-subquery.md)
 - [Large reads through an index lost rows](index-reads-lost-rows.md)
+- [A correlated subquery gets an internal error](negative-id-breaks-the-catalog.md)
 - [A user's own schema is not searched](own-schema-is-not-searched.md)
 - [`QUALIFY` did not match a grouped subquery](qualify-misses-a-grouped-subquery.md)
 - [A window ignored a grouped subquery](window-ignores-a-grouped-subquery.md)
@@ -589,6 +598,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [Expiry of wide rows stops all nodes](expiry-of-wide-rows-stops-all-nodes.md)
 - [Each step of expiry reads whole runs](expiry-reads-whole-runs.md)
 - [A large expiry ends a view's subscriptions](large-expiry-ends-subscriptions.md)
+- [A spare reads whole runs for each step of expiry](spares-read-whole-runs-for-expiry.md)
 
 **Meaning**
 
@@ -618,6 +628,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 **Order**
 
 - [A subscriber fails if it starts while its view is built again](new-subscriber-fails-during-a-rebuild.md)
+- [A spare's subscribers waited for its paused host](spare-drops-an-early-feed.md)
 - [A subscription skipped a version, and went on](subscription-goes-on-after-a-failed-version.md)
 - [A subscription on a late guest never started](subscription-on-a-late-guest-never-starts.md)
 - [`SUBSCRIBE ... WITHOUT SNAPSHOT` starts after its `DECLARE` has returned](subscription-starts-late.md)
@@ -765,6 +776,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A granted view shows the key of a row that it never held](failed-condition-shows-a-hidden-key.md)
 - [A condition that can fail found the keys that a plain view leaves out](failing-condition-finds-hidden-keys.md)
 - [A function was refused to all but its owner](functions-are-refused-to-other-users.md)
+- [A member makes her role's view unusable](member-makes-a-roles-view-unusable.md)
 - [A view's name forged lines in a node's log](name-forges-a-log-line.md)
 - [An analyst reads on after her revoke, through her own function](own-function-outlives-a-revoke.md)
 - [An owner needs no right on the schema](owner-needs-no-usage.md)
@@ -1159,6 +1171,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 
 **Report**
 
+- [An answer of S3 that breaks off passes for an empty file](cut-answer-passes-for-an-empty-file.md)
 - [A restore said that a paused sink goes on](restore-says-a-sink-goes-on.md)
 
 ## Upgrades
