@@ -86,3 +86,4 @@ A second whole run, at a load of up to 360, failed eight Python cases. These fil
 | `old_commits_repeat_returns_other_columns` | See above |
 
 Two older ones stay in. `connectors_resume_over_the_upgrade` could not reach Kafka once, and the copy of `transaction_timeout_stops_the_copy` had not ended in time in both runs.
+All six passed once afterwards, alone on a quiet machine. A whole run with no other work took 20 minutes.
