@@ -180,3 +180,9 @@ With a real page cache of about 1 GB for 8 GB of files, do those three fixes kee
 ## What it showed
 
 Nothing of that. The run [failed while it loaded its history](bugs/bulk-load-fills-owners-heaps.md), so the question is still open.
+
+# On seven machines, a third time
+
+## The question
+
+The same, with the fix of the bulk load, and with checked answers. A second cluster with a tenth of the history runs beside it, to show which costs grow with the history, and is given back first.

@@ -361,3 +361,14 @@ The answers were right, with 4.3 million rows compared. Over the measured 100 s 
 - **A routing term costs 45 to 70 s** under the full load, and a starved machine can still cause one.
 - **Nine copies of each row.** The floor is 195 bytes an event, and the machines sent about 2,300.
 - No run has set today's code beside the release among 800 nodes. The release's best run, on quieter hosts, was better than all four of these.
+
+# Hop by hop, and beside the release
+
+## The question for 800 nodes, a fifth time
+
+Where does a round's time go, hop by hop? Is today's code worse than the release on the same machines, and do two runners or one do better than three?
+
+**Why fewer machines cannot tell.** A round takes 40 to 50 ms among 120 nodes, and they hold the load with every setting.
+
+**Smallest cluster.** The same 800 cores, but as 200 machines of four. A machine's tunnel is two single threads, which eight nodes nearly filled, and the customer's nodes each have a machine. Eight generators share the clients' traffic for the same reason.
+The builds and settings take turns on those machines.
