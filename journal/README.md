@@ -57,6 +57,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [takeover](takeover.md) | A spare closes a stalled owner's epochs with no roster | |
 | [terms-that-outlive-owners](terms-that-outlive-owners.md) | One runtime for owners and spares, and three ways to send a hop | |
 | [relays](relays.md) | One relay for each row of the grid, spares that count acknowledgments, and copies that only made queues longer | |
+| [a-round-hop-by-hop](a-round-hop-by-hop.md) | Which messages a result waits for among 800 nodes, and where their time goes | |
 | [bytes-between-nodes](bytes-between-nodes.md) | Where an event's 2,800 bytes go, why links use zstd, and what did not help | |
 | [compiling-on-many-nodes](compiling-on-many-nodes.md) | What the compilers do in a node's first minutes, and five ways to make them do less | |
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Measures one machine during a run, for where_time_goes.py.
+"""Measures one machine during a run, for where_time_goes.py and critical_path.py.
 
 watch.py clock PORT SECONDS                         tells the time to the others, for so long
 watch.py sample HOST:PORT SECONDS OUT NAME=PID...   samples the nodes' threads, and compares clocks
-watch.py steps OUT NAME=RECORDING...                adds the nodes' recorded events of that span
+watch.py steps OUT... NAME=RECORDING...             adds the nodes' recorded events of each span
 """
 
 import json
@@ -14,13 +14,16 @@ import socket
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
+EPOCHS_MAX = 30
+FILE_BYTES_MAX = int(os.environ.get("SAMPLE_BYTES_MAX", "240000"))
 
 
 def tell_time(port: int, seconds: float) -> None:
@@ -72,28 +75,85 @@ def counters(nodes: dict[str, str]) -> Counter[str]:
     return found
 
 
+def network_counters() -> Counter[str]:
+    """The kernel's counts of packets, losses and repeats, by protocol and by device."""
+    found: Counter[str] = Counter()
+    lines = (Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()).splitlines()
+    for names, values in zip(lines[::2], lines[1::2], strict=True):
+        protocol, *keys = names.split()
+        found.update({protocol + key: int(value) for key, value in zip(keys, values.split()[1:], strict=True)})
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        device, *counts = line.split()
+        columns = {"bytes in": 0, "packets in": 1, "dropped in": 3, "bytes out": 8, "packets out": 9, "dropped out": 11}
+        found.update({device + key: int(counts[column]) for key, column in columns.items()})
+    return found
+
+
 def sample(clock: str, seconds: float, nodes: dict[str, str]) -> dict[str, Any]:
     first_clock = compare_clock(clock)
-    start, before = time.time(), counters(nodes)
+    start, before, network = time.time(), counters(nodes), network_counters()
     time.sleep(seconds)
     end, after = time.time(), counters(nodes)
-    return {"start": start, "end": end, "clocks": [first_clock, compare_clock(clock)], "seconds": after - before}
+    network = network_counters() - network
+    clocks = [first_clock, compare_clock(clock)]
+    return {"start": start, "end": end, "clocks": clocks, "seconds": after - before, "network": network}
 
 
-def events(recording: str, start: float, end: float) -> list[list[Any]]:
-    """Each is its milliseconds since the start, and then a step's epoch, kind and route, or a pause's length."""
-    jfr = Path(os.environ["JAVA_HOME"], "bin", "jfr")
-    found = []
-    for event in json.loads(subprocess.check_output([jfr, "print", "--json", recording]))["recording"]["events"]:
-        values = event["values"]
-        at = datetime.fromisoformat(values["startTime"]).timestamp()
-        if start <= at <= end:
-            if event["type"] == "dunlin.EpochStep":
-                rest = [values["epoch"], values["step"].lower(), values["route"]]
+def events(recording: str) -> list[tuple[float, str, list[Any]]]:
+    """Each is its time, its type, and its fields."""
+    java = Path(os.environ["JAVA_HOME"], "bin", "java")
+    lines = subprocess.check_output([java, "-Xmx256m", Path(__file__).with_name("PrintEvents.java"), recording])
+    found = [json.loads(line) for line in lines.splitlines()]
+    return sorted(((micros / 1e6, kind, fields) for micros, kind, *fields in found), key=lambda each: each[0])
+
+
+def add_events(seen: dict[str, Any], recorded: dict[str, list[tuple[float, str, list[Any]]]]) -> None:
+    """Times become milliseconds since the sample's start."""
+    seen["events"] = {node: [] for node in recorded}
+    seen["messages"] = defaultdict(lambda: [0, 0])
+    hops: dict[int, dict[str, list[list[Any]]]] = defaultdict(lambda: defaultdict(list))
+    for node, found in recorded.items():
+        for at, kind, fields in found:
+            if not seen["start"] <= at <= seen["end"]:
+                continue
+            millis = round((at - seen["start"]) * 1000, 1)
+            if kind == "dunlin.EpochStep":
+                seen["events"][node].append([millis, fields[0], fields[1].lower(), fields[2]])
+            elif kind == "dunlin.Hop":
+                hops[fields[0]][node].append([millis, *fields[1:]])
+            elif kind == "dunlin.Message":
+                seen["messages"][fields[0]][0] += fields[2]
+                seen["messages"][fields[0]][1] += fields[1] * fields[2]
             else:
-                rest = [event["type"], round(float(values["duration"][2:-1]) * 1000, 1)]
-            found.append([round((at - start) * 1000, 1), *rest])
-    return sorted(found, key=lambda each: each[0])
+                seen["events"][node].append([millis, kind, round(fields[0] / 1000, 1)])
+    seen["hops"] = {
+        epoch: {node: in_columns(rows) for node, rows in hops[epoch].items()} for epoch in sorted(hops)[:EPOCHS_MAX]
+    }
+
+
+def in_columns(rows: list[list[Any]]) -> list[list[Any]]:
+    """Columns compress better. The first has the tenths of a millisecond from each event to the next."""
+    times, *others = zip(*rows, strict=True)
+    gaps = [round(10 * later) - round(10 * earlier) for earlier, later in pairwise([0, *times])]
+    return [gaps, *map(list, others)]
+
+
+def save(seen: dict[str, Any], file: Path) -> None:
+    """Leaves out the last epochs' hops if the file would be too large."""
+    while (
+        len(packed := lzma.compress(json.dumps(seen, separators=(",", ":")).encode())) > FILE_BYTES_MAX and seen["hops"]
+    ):
+        seen["hops"] = dict(list(seen["hops"].items())[: len(seen["hops"]) * 4 // 5])
+    file.write_bytes(packed)
+
+
+def add_steps(samples: list[str], recordings: dict[str, str]) -> None:
+    with ThreadPoolExecutor(4) as pool:
+        recorded = dict(zip(recordings, pool.map(events, recordings.values()), strict=True))
+    for file in map(Path, samples):
+        seen = json.loads(lzma.decompress(file.read_bytes()))
+        add_events(seen, recorded)
+        save(seen, file)
 
 
 def named(arguments: list[str]) -> dict[str, str]:
@@ -106,10 +166,8 @@ def main() -> None:
             tell_time(int(port), float(seconds))
         case ["sample", clock, seconds, out, *nodes]:
             Path(out).write_bytes(lzma.compress(json.dumps(sample(clock, float(seconds), named(nodes))).encode()))
-        case ["steps", out, *nodes]:
-            seen = json.loads(lzma.decompress(Path(out).read_bytes()))
-            seen["events"] = {name: events(file, seen["start"], seen["end"]) for name, file in named(nodes).items()}
-            Path(out).write_bytes(lzma.compress(json.dumps(seen).encode()))
+        case ["steps", *files]:
+            add_steps([each for each in files if "=" not in each], named([each for each in files if "=" in each]))
         case _:
             sys.exit(__doc__)
 

@@ -41,6 +41,7 @@ import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
 import dev.dunlin.plan.Numbering;
+import dev.dunlin.tree.HopStep;
 import dev.dunlin.tree.Trees;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -457,7 +458,11 @@ final class TermRuntime implements LocalShards.Listener {
         .resourcePressure()
         .setArrearsBytes(
             deliveries.isEmpty() ? 0 : arrears.bytes(localShards.finished(), epochs.finished()));
+    long open = epochs.openEpoch();
     long due = epochs.advance();
+    if (owner != null && epochs.openEpoch() > open) {
+      observer.passed(open, Routes.BARRIER, 0, "CLOSING", 0, false, 0);
+    }
     parts.majority().tookBarrier(epochs.lastBarrier(), epochs.standInCount());
     if (owner == null) {
       out.turnedAsSpare();
@@ -559,6 +564,12 @@ final class TermRuntime implements LocalShards.Listener {
       if (route != Routes.BARRIER && !Routes.isOfWrites(route)) {
         steps.cameLast(sender, route, epoch, millis);
       }
+    }
+
+    @Override
+    public void passed(
+        int route, long epoch, int hop, HopStep step, int place, boolean isSpare, long bytes) {
+      observer.passed(epoch, route, hop, step.name(), place, isSpare, bytes);
     }
 
     @Override

@@ -12,7 +12,7 @@ import dev.dunlin.core.WireWriter;
  * @param from the place that sends it
  * @param to the place that it is for
  */
-record ExchangeMessageName(int route, long epoch, long routing, int hop, int from, int to) {
+public record ExchangeMessageName(int route, long epoch, long routing, int hop, int from, int to) {
   /** A list of the names that its sender lacks follows. */
   static final int ASK = -1;
 
@@ -40,7 +40,7 @@ record ExchangeMessageName(int route, long epoch, long routing, int hop, int fro
     out.writeInt(hop).writeInt(from).writeInt(to);
   }
 
-  static ExchangeMessageName read(WireReader in) {
+  public static ExchangeMessageName read(WireReader in) {
     return new ExchangeMessageName(
         in.readInt(), in.readLong(), in.readLong(), in.readInt(), in.readInt(), in.readInt());
   }

@@ -93,6 +93,10 @@ public final class Trees {
      */
     default void cameLast(NodeId sender, int route, long epoch, long millis) {}
 
+    /** For a trace. The hop is as messages name it. Any thread may call. */
+    default void passed(
+        int route, long epoch, int hop, HopStep step, int place, boolean isSpare, long bytes) {}
+
     void send(NodeId to, byte[] message);
 
     /** Whether to send a spare a message that it has not asked for. */
@@ -385,6 +389,7 @@ public final class Trees {
       return;
     }
     List<Part> parts = cover.take();
+    trace(round, stop, HopStep.COVERED, 0);
     if (!stop.isLast) {
       forward(round, station.after(round, stop), parts);
       return;
@@ -404,7 +409,10 @@ public final class Trees {
         () -> Cover.merge(parts),
         lanes -> {
           Delivery delivery = delivery(lanes);
-          return () -> out.deliver(round.route(), round.epoch(), delivery);
+          return () -> {
+            trace(round, stop, HopStep.DELIVERED, 0);
+            out.deliver(round.route(), round.epoch(), delivery);
+          };
         });
   }
 
@@ -437,6 +445,7 @@ public final class Trees {
   private void forward(Round round, Stop stop, List<Part> parts) {
     Outgoing outgoing = new Outgoing(round, stop, parts, out.nowMillis());
     round.put(outgoing);
+    trace(round, stop, HopStep.READY, outgoing.bytes());
     recount(round);
     if (round.isSentByMate(stop)) {
       // The hop is held until somebody asks for it.
@@ -457,7 +466,26 @@ public final class Trees {
   }
 
   private void release(Outgoing held) {
-    withRows(held.bytes(), held.takeRows(), lanes -> packer.pack(held, lanes));
+    trace(held.round, held.stop, HopStep.RELEASED, 0);
+    Supplier<List<LaneRows>> rows = held.takeRows();
+    withRows(
+        held.bytes(),
+        () -> {
+          trace(held.round, held.stop, HopStep.PACKING, 0);
+          return rows.get();
+        },
+        lanes -> {
+          Runnable send = packer.pack(held, lanes);
+          trace(held.round, held.stop, HopStep.PACKED, 0);
+          return () -> {
+            trace(held.round, held.stop, HopStep.SENT, 0);
+            send.run();
+          };
+        });
+  }
+
+  private void trace(Round round, Stop stop, HopStep step, long bytes) {
+    out.passed(round.route(), round.epoch(), stop.hop, step, stop.place, crew.isSpare(), bytes);
   }
 
   /** A root does not fold: the operators that take the rows group them anyway. */

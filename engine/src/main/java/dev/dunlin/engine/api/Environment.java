@@ -128,6 +128,10 @@ public record Environment(
 
     /** This node has taken a step with one route of an epoch. Called on the event loop. */
     default void stepped(long epoch, int route, RouteStep step) {}
+
+    /** A runner at a place of the grid has taken a step with one hop. Any thread may call. */
+    default void passed(
+        long epoch, int route, int hop, String step, int place, boolean isSpare, long bytes) {}
   }
 
   /** What a node does with each route of an epoch. */

@@ -85,6 +85,7 @@ final class InLink extends ChannelInboundHandlerAdapter {
         if (message != null) {
           received++;
           unconfirmedBytes += message.length;
+          HopEvent.read(from, message, () -> Transport.millisSinceData(channel));
           guard.run(() -> receiver.receive(from, message));
         }
       }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageWriter {
   private static final int FRAME_BYTES_MAX = 256 << 10;
 
+  private final String peer;
   private final Compression compression;
 
   /** The next message as it travels, or null if not even its length has left. */
@@ -20,7 +21,8 @@ final class MessageWriter {
 
   private int sent;
 
-  MessageWriter(Compression compression) {
+  MessageWriter(String peer, Compression compression) {
+    this.peer = peer;
     this.compression = compression;
   }
 
@@ -40,6 +42,8 @@ final class MessageWriter {
       frame.writeBytes(body, sent, count);
       sent += count;
       if (sent == body.length) {
+        HopEvent.written(peer, message, sent);
+        MessageEvent.written(message, sent);
         var _ = window.markSent();
         body = null;
       }

@@ -50,7 +50,7 @@ final class OutConnection extends ChannelInboundHandlerAdapter {
       Compression compression,
       LoopThread eventLoop,
       Listener listener) {
-    writer = new MessageWriter(compression);
+    writer = new MessageWriter(greeting.to(), compression);
     this.greeting = greeting;
     this.tls = tls;
     this.eventLoop = eventLoop;

@@ -502,6 +502,12 @@ public final class RunningNode implements AutoCloseable {
     }
 
     @Override
+    public void passed(
+        long epoch, int route, int hop, String step, int place, boolean isSpare, long bytes) {
+      HopEvent.note(epoch, route, hop, step, isSpare ? "spare" : "owner", place, bytes);
+    }
+
+    @Override
     public void reached(int level) {
       try {
         folder.raiseFormat(level);

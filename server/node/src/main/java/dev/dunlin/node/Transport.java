@@ -126,6 +126,11 @@ final class Transport {
     }
   }
 
+  /** How long ago the kernel last got data for an open connection, or 0 if it does not say. */
+  static long millisSinceData(Channel channel) {
+    return channel instanceof EpollSocketChannel socket ? socket.tcpInfo().lastDataRecv() : 0;
+  }
+
   private static SilenceCheck.Peer peerOf(EpollTcpInfo tcp) {
     return new SilenceCheck.Peer(
         Math.min(tcp.lastAckRecv(), tcp.lastDataRecv()), tcp.retransmits() > 0 || tcp.probes() > 0);
