@@ -147,6 +147,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [value-representation](value-representation.md) | How values are held and computed | |
 | [text-as-codes](text-as-codes.md) | One dictionary of short texts for each process | |
 | [errors-as-values](errors-as-values.md) | A failing row does not stop its view | |
+| [isolated-errors](isolated-errors.md) | A failing input that spoils no group, and ends no subscription | |
 | [plain-views-and-zones](plain-views-and-zones.md) | Plain views as text, and the session's time zone | The zone of a plain view, by [plain-view-ignored-its-readers-zone](bugs/plain-view-ignored-its-readers-zone.md) |
 | [inner-order](inner-order.md) | Keeping the `ORDER BY` of a view or subquery | |
 | [window-functions](window-functions.md) | Window functions that store their input and no results | |

@@ -72,4 +72,4 @@ A user who may not read a view's tables still loses her subscription when a `WHE
 | Hold back all her changes until the row is corrected | She gets no alerts either way, and would no longer be sure to notice |
 | Hold back only the failing rule of a union | Which rules fail tells which of their other conditions the hidden row meets. A resume could not know what she holds |
 
-`on_error = 'skip'` remains the way, for an owner who accepts what it tells.
+The third was later built as [an option](isolated-errors.md).

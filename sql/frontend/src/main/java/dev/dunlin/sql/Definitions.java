@@ -33,6 +33,7 @@ import dev.dunlin.sql.query.SequenceNames;
 import dev.dunlin.sql.relational.CopyLimits;
 import dev.dunlin.sql.relational.EarlyFilters;
 import dev.dunlin.sql.relational.FailingConstants;
+import dev.dunlin.sql.relational.IsolatedErrors;
 import dev.dunlin.sql.relational.TimeTests;
 import dev.dunlin.sql.relational.UniqueKeys;
 import dev.dunlin.sql.syntax.Errors;
@@ -122,10 +123,7 @@ final class Definitions {
                 SessionZone.current(),
                 binding.plainViews().inputs(),
                 binding.plainViews().expanded())
-            .with(
-                ViewOptions.skipsErrors(node.tableOptions())
-                    ? FailedRowPolicy.SKIPPED
-                    : FailedRowPolicy.MAY_SPREAD),
+            .with(ViewOptions.askedPolicy(node.tableOptions())),
         binding);
   }
 
@@ -147,6 +145,9 @@ final class Definitions {
         TimeTests.plan(
             new EarlyFilters(binding.catalog())
                 .apply(limited, !text.plainViews().isEmpty(), binding.symbols()));
+    if (text.failedRows() == FailedRowPolicy.ISOLATED) {
+      query = IsolatedErrors.plan(query, binding.catalog());
+    }
 
     Relation.View.Text planned = text.withZoneRulesOf(query).with(binding.plainViews().unmasked());
     return new Relation.View(

@@ -1,5 +1,6 @@
 package dev.dunlin.sql;
 
+import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.FailedRowPolicy;
@@ -15,6 +16,7 @@ import dev.dunlin.sql.syntax.Errors;
 import dev.dunlin.sql.syntax.Literals;
 import dev.dunlin.sql.syntax.Names;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a view's WITH clause. */
@@ -24,8 +26,18 @@ final class ViewOptions {
    * an administrator for her lookups. It is off because a rule would then miss such a row in
    * silence. Choose it for a view that serves lookups, and watch its error_rows. See
    * journal/lookups-for-all-users.md.
+   *
+   * <p>With isolate, a failing input spoils no group, so no subscription of such a user ends for
+   * it. It is off because that input's key is lost, and so every lookup of the view fails until it
+   * is corrected. Choose it for a rule whose readers subscribe. See journal/isolated-errors.md.
    */
   private static final String ON_ERROR = "on_error";
+
+  private static final Map<String, FailedRowPolicy> POLICIES =
+      Map.of(
+          "keep", FailedRowPolicy.MAY_SPREAD,
+          "isolate", FailedRowPolicy.ISOLATED,
+          "skip", FailedRowPolicy.SKIPPED);
 
   private ViewOptions() {}
 
@@ -43,33 +55,48 @@ final class ViewOptions {
     return all.stream().filter(option -> Names.of(option.label()).equals(wanted)).toList();
   }
 
-  static boolean skipsErrors(@Nullable TableOptionsContext options) {
+  static FailedRowPolicy askedPolicy(@Nullable TableOptionsContext options) {
     List<TableOptionContext> given = named(ON_ERROR, options);
     if (given.isEmpty()) {
-      return false;
+      return FailedRowPolicy.MAY_SPREAD;
     }
     TableOptionContext option = given.getLast();
-    String value = option.optionValue() == null ? "" : Literals.option(option.optionValue());
-    if (given.size() > 1 || !List.of("keep", "skip").contains(value)) {
+    FailedRowPolicy asked =
+        POLICIES.get(option.optionValue() == null ? "" : Literals.option(option.optionValue()));
+    if (given.size() > 1 || asked == null) {
       throw Errors.at(
-          option, SqlState.INVALID_PARAMETER, "option \"on_error\" takes one of 'keep' and 'skip'");
+          option,
+          SqlState.INVALID_PARAMETER,
+          "option \"on_error\" takes one of 'keep', 'isolate' and 'skip'");
     }
-    return value.equals("skip");
+    return asked;
   }
 
-  /** Throws if it asks to skip the errors of rows that are hidden from its owner. */
+  /** Throws if the view cannot have the policy that it asks for. */
   static FailedRowPolicy policyOf(String name, Rel query, FailedRowPolicy asked, Catalog catalog) {
-    if (asked != FailedRowPolicy.SKIPPED) {
-      return FailingConditions.maySpreadIn(query, catalog)
-          ? FailedRowPolicy.MAY_SPREAD
-          : FailedRowPolicy.CONFINED;
-    }
-    if (hasMask(query)) {
-      throw Permissions.denied("to skip the errors of " + name)
-          .withDetail(
-              "Which row went missing could tell a hidden one's key. Its owner must be able to read the tables behind its inputs.");
-    }
-    return FailedRowPolicy.SKIPPED;
+    return switch (asked) {
+      case MAY_SPREAD, CONFINED ->
+          FailingConditions.maySpreadIn(query, catalog)
+              ? FailedRowPolicy.MAY_SPREAD
+              : FailedRowPolicy.CONFINED;
+      case ISOLATED -> {
+        if (FailingConditions.maySpreadIn(query, catalog)) {
+          throw new SqlException(
+                  SqlState.NOT_SUPPORTED, "the errors of " + name + " cannot be isolated")
+              .withDetail(
+                  "Give the option to the materialized views that it reads too. If an ON, an ORDER BY or a PARTITION BY can fail, compute its value in a subquery.");
+        }
+        yield asked;
+      }
+      case SKIPPED -> {
+        if (hasMask(query)) {
+          throw Permissions.denied("to skip the errors of " + name)
+              .withDetail(
+                  "Which row went missing could tell a hidden one's key. Its owner must be able to read the tables behind its inputs.");
+        }
+        yield asked;
+      }
+    };
   }
 
   private static boolean hasMask(Rel rel) {

@@ -7,5 +7,7 @@ public enum FailedRowPolicy {
   /** They show, and each stands only for itself. */
   CONFINED,
   /** They are left out, by the option {@code on_error = 'skip'}. */
-  SKIPPED
+  SKIPPED,
+  /** They show, and are kept from all others by the option {@code on_error = 'isolate'}. */
+  ISOLATED
 }

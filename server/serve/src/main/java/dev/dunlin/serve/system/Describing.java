@@ -117,8 +117,12 @@ final class Describing {
             }
           });
     }
-    if (relation instanceof Relation.View view && view.skipsErrors()) {
-      options.add("on_error=skip");
+    if (relation instanceof Relation.View view) {
+      switch (view.text().failedRows()) {
+        case SKIPPED -> options.add("on_error=skip");
+        case ISOLATED -> options.add("on_error=isolate");
+        case MAY_SPREAD, CONFINED -> {}
+      }
     }
     return options;
   }

@@ -3,12 +3,14 @@ package dev.dunlin.sql.relational;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.expr.Expr;
 import dev.dunlin.expr.Failures;
+import dev.dunlin.expr.Ops;
 import dev.dunlin.plan.AggregateCall;
 import dev.dunlin.plan.Catalog;
 import dev.dunlin.plan.Frame;
 import dev.dunlin.plan.Rel;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.Rels;
+import dev.dunlin.plan.RowMask;
 import dev.dunlin.plan.SortKey;
 import dev.dunlin.plan.WindowCall;
 import java.util.BitSet;
@@ -27,20 +29,30 @@ public final class FailingConditions {
   private final Map<RelationId, BitSet> views = new HashMap<>();
   private boolean isFound;
 
-  private FailingConditions(Catalog catalog) {
+  /** Whether to pass over the errors below a {@link RowMask}, which tell nothing of their rows. */
+  private final boolean stopsAtMasks;
+
+  private FailingConditions(Catalog catalog, boolean stopsAtMasks) {
     this.catalog = catalog;
+    this.stopsAtMasks = stopsAtMasks;
   }
 
   public static boolean areIn(Rel plan, Catalog catalog) {
-    FailingConditions search = new FailingConditions(catalog);
+    FailingConditions search = new FailingConditions(catalog, false);
     search.fallible(plan);
     return search.isFound;
   }
 
+  /** Whether some row of a plan may have an error, and other cells that can still be read. */
+  static boolean mayFailUnmasked(Rel plan, Catalog catalog) {
+    FailingConditions search = new FailingConditions(catalog, true);
+    return !search.fallible(plan).isEmpty() || search.isFound;
+  }
+
   /**
-   * Whether a row that a view would leave out can put another in doubt, such as its group, or its
-   * partner in a join. A condition above the last step that combines rows, such as a HAVING, puts
-   * only its own row in doubt.
+   * Whether the cells of a row that a view would leave out can choose another to put in doubt, such
+   * as its group, or its partner in an outer join. A condition above the last such step, as a
+   * HAVING is, puts only its own row in doubt.
    */
   public static boolean maySpreadIn(Relation.View view, Catalog catalog) {
     return !view.skipsErrors() && maySpreadIn(view.query(), catalog);
@@ -53,21 +65,52 @@ public final class FailingConditions {
   }
 
   private static boolean combinesDoubts(Rel plan, Catalog catalog, Set<RelationId> seen) {
-    return switch (plan) {
-      case Rel.Scan scan ->
-          seen.add(scan.relation())
-              && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view
-              && !view.skipsErrors()
-              && combinesDoubts(view.query(), catalog, seen);
-      case Rel.Values _, Rel.Filter _, Rel.Project _, Rel.Repeat _, Rel.Timed _, Rel.Union _ ->
-          Rels.inputs(plan).stream().anyMatch(input -> combinesDoubts(input, catalog, seen));
+    if (plan instanceof Rel.Scan scan) {
+      return seen.add(scan.relation())
+          && catalog.find(scan.relation()).orElse(null) instanceof Relation.View view
+          && !view.skipsErrors()
+          && combinesDoubts(view.query(), catalog, seen);
+    }
+    return spreadAt(plan, catalog)
+        || Rels.inputs(plan).stream().anyMatch(input -> combinesDoubts(input, catalog, seen));
+  }
+
+  /** Whether this very step may take a sound row away for a row in doubt. */
+  static boolean spreadAt(Rel step, Catalog catalog) {
+    FailingConditions search = new FailingConditions(catalog, true);
+    switch (step) {
+      case Rel.Scan _,
+          Rel.Values _,
+          Rel.Filter _,
+          Rel.Project _,
+          Rel.Repeat _,
+          Rel.Timed _,
+          Rel.Union _ -> {}
+      // It only adds pairs in doubt. But if a view's key was proved from an equality that fails,
+      // such a pair is merged with the sound row of its key.
+      case Rel.Join join when join.kind() == Rel.JoinKind.INNER -> {
+        BitSet left = search.fallible(join.left());
+        BitSet right = search.fallible(join.right());
+        search.isFound = false;
+        search.judgeJoin(
+            join,
+            left,
+            right,
+            Ops.conjuncts(join.condition()).stream()
+                .filter(each -> each instanceof Expr.Call call && call.function().equals(Ops.EQUAL))
+                .toList());
+      }
       case Rel.Join _, Rel.AsOf _, Rel.Aggregate _, Rel.Rank _, Rel.Window _ ->
-          areIn(plan, catalog);
-    };
+          search.fallible(step);
+    }
+    return search.isFound;
   }
 
   /** The columns that may hold an error, as long as no such condition has been found. */
   private BitSet fallible(Rel plan) {
+    if (isPassedOver(plan)) {
+      return new BitSet();
+    }
     List<BitSet> inputs = Rels.inputs(plan).stream().map(this::fallible).toList();
     BitSet input = inputs.isEmpty() ? new BitSet() : inputs.getFirst();
     BitSet columns = new BitSet();
@@ -81,12 +124,7 @@ public final class FailingConditions {
       }
       case Rel.Project project -> columns.or(risky(project.columns(), input));
       case Rel.Join join -> {
-        judge(join.keys().stream().map(Rel.JoinKey::left).toList(), input);
-        judge(join.keys().stream().map(Rel.JoinKey::right).toList(), inputs.getLast());
-        int leftWidth = join.left().types().size();
-        columns.or(input);
-        inputs.getLast().stream().forEach(column -> columns.set(leftWidth + column));
-        judge(List.of(join.condition()), columns);
+        columns.or(judgeJoin(join, input, inputs.getLast(), List.of(join.condition())));
         isFound |=
             (join.kind() != Rel.JoinKind.INNER && readsFailedRows(join.right()))
                 || (join.kind() == Rel.JoinKind.FULL && readsFailedRows(join.left()));
@@ -148,6 +186,21 @@ public final class FailingConditions {
     return columns.get(0, width);
   }
 
+  /** Returns the columns of a pair that may hold an error. */
+  private BitSet judgeJoin(Rel.Join join, BitSet left, BitSet right, List<Expr> conditions) {
+    judge(join.keys().stream().map(Rel.JoinKey::left).toList(), left);
+    judge(join.keys().stream().map(Rel.JoinKey::right).toList(), right);
+    int leftWidth = join.left().types().size();
+    BitSet columns = (BitSet) left.clone();
+    right.stream().forEach(column -> columns.set(leftWidth + column));
+    judge(conditions, columns);
+    return columns;
+  }
+
+  private boolean isPassedOver(Rel plan) {
+    return stopsAtMasks && plan instanceof Rel.Project step && RowMask.is(step);
+  }
+
   private BitSet ofRelation(RelationId id) {
     BitSet columns = views.get(id);
     if (columns == null) {
@@ -169,7 +222,9 @@ public final class FailingConditions {
    * That spoils what counts, ranks or looks for such a row, whichever columns it reads.
    */
   private boolean readsFailedRows(Rel plan) {
-    return Rels.relations(plan).stream().anyMatch(read -> !ofRelation(read).isEmpty());
+    return plan instanceof Rel.Scan scan
+        ? !ofRelation(scan.relation()).isEmpty()
+        : !isPassedOver(plan) && Rels.inputs(plan).stream().anyMatch(this::readsFailedRows);
   }
 
   private void judge(List<Expr> deciding, BitSet fallible) {
