@@ -20,7 +20,7 @@ These verdicts come from reading, except where a run is named. No test was run a
 | `SparesTest`, rests | A spare now rests if it lags, and not just because its machine is busy. The cases check that, and that the quicker spare goes on. A resting spare must get a tenth of its exchange messages, where the whole cluster had to send half |
 | `SparesTest`, heirs | Two cases demanded a new routing term within 2 s. One now demands none, and the other became `PromotionsTest.anHeirThatRunsNoCopyReplaysFromTheLastCheckpoint`. The first no longer bounds the time of the promotion |
 | `RacingTest`, a stranded owner | Rounds are no longer dropped after 8 s, so the test tells the runners to forget. Its assertion is the same |
-| `Forest` | On two hops, a message may go to any owner, since a relay may be in another column. That check is empty there. A count of the messages among 266 shards, and `EpochCostTest`, bound the traffic instead |
+| `Forest` | On two hops, a message may go to any owner, since a relay may be in another column. That check is empty there. A count of the messages among 266 shards, and `EpochCostTest`, bound the traffic instead. Since mended: beyond its neighbours, only an epoch's relay may send, to another relay, and only of the hop between them |
 | `LongReadsTest` | Deleted with its rule. `BackgroundTest` checks that long tasks yield, still advance, and let a short one pass. Its tasks are stand-ins. The simulator's `LargeHistoryTest` still checks that a real scan holds back no write |
 | `halted_copy_ends_subscription.py` | Deleted. It demanded the difference, and the replace now gets `54000` while the subscriber goes on. `LargeReplaceTest` checks that for a full disk, though not the code of the error, since its author is killed. A copy that a flood halts has no test, and had none |
 | `LargeReplaceTest`, the `72000` | The same assertions, but the disks now fill after the switch. The guide states that limit |

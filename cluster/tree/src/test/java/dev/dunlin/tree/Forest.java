@@ -2,6 +2,7 @@ package dev.dunlin.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.Lists;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Offload;
@@ -18,6 +19,7 @@ import dev.dunlin.overlay.Shard;
 import dev.dunlin.overlay.Terms;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The trees of a whole cluster, on a network that shuffles and repeats messages. */
@@ -43,6 +46,8 @@ final class Forest {
 
   final Roster roster;
   final Ring ring;
+  private final Grid grid;
+  private final Runners runners;
   final Map<NodeId, Trees> trees = new LinkedHashMap<>();
   final Map<Key, Trees.Delivery> delivered = new LinkedHashMap<>();
   final List<NodeId> stranded = new ArrayList<>();
@@ -66,23 +71,13 @@ final class Forest {
   Forest(Roster roster) {
     this.roster = roster;
     ring = new Ring(roster);
-    Grid grid = new Grid(roster);
-    Runners runners = Runners.of(roster);
+    grid = new Grid(roster);
+    runners = Runners.of(roster);
     for (Member member : roster.members()) {
       NodeId self = member.id();
       NodeId owner = runners.shardOf(self).map(Shard::owner).orElse(self);
       if (grid.contains(owner)) {
-        List<NodeId> neighbours = new ArrayList<>(grid.neighbours(owner));
-        if (roster.hasGuests()) {
-          // The relay of a row with gaps may be in another column.
-          if (grid.hops() == 2) {
-            neighbours.addAll(owners());
-          }
-          neighbours.add(owner);
-          List.copyOf(neighbours).forEach(node -> neighbours.addAll(runners.sparesOf(node)));
-        }
-        trees.put(
-            self, new Trees(self, ring, grid, RACING, Offload.NONE, outbox(self, neighbours)));
+        trees.put(self, new Trees(self, ring, grid, RACING, Offload.NONE, outbox(self, owner)));
       }
     }
   }
@@ -149,7 +144,52 @@ final class Forest {
     }
   }
 
-  private Trees.Outbox outbox(NodeId self, List<NodeId> neighbours) {
+  /** The runners at these owners' places. */
+  private Set<NodeId> runnersOf(List<NodeId> owners) {
+    Set<NodeId> found = new HashSet<>(owners);
+    owners.forEach(owner -> found.addAll(runners.sparesOf(owner)));
+    return found;
+  }
+
+  /**
+   * The relay of a row with gaps may be in another column than the others. So a message may also go
+   * from one relay of its epoch to another, if it is of the hop between them, or a word about that.
+   */
+  private boolean isBetweenRelays(NodeId fromOwner, NodeId to, byte[] message) {
+    if (!roster.hasGuests() || grid.hops() != 2) {
+      return false;
+    }
+    WireReader in = new WireReader(message);
+    ExchangeMessageName first = ExchangeMessageName.read(in);
+    boolean isAboutOneRound =
+        first.hop() == ExchangeMessageName.CALL || first.hop() == ExchangeMessageName.WIDEN;
+    List<ExchangeMessageName> names =
+        first.hop() >= 0 || isAboutOneRound
+            ? List.of(first)
+            : in.readList(ExchangeMessageName::read);
+    return names.stream()
+        .allMatch(name ->
+            (isAboutOneRound || name.hop() == grid.hops() + RelayPaths.ACROSS)
+                && relaysOf(name.epoch()).contains(fromOwner)
+                && runnersOf(relaysOf(name.epoch())).contains(to));
+  }
+
+  /** One owner of each row. */
+  private List<NodeId> relaysOf(long epoch) {
+    return owners().stream()
+        .sorted(Comparator.comparingInt(grid::place))
+        .collect(Collectors.groupingBy(owner -> grid.digit(grid.place(owner), 1)))
+        .values()
+        .stream()
+        .map(row -> row.get(Math.floorMod(epoch, grid.radix(0)) % row.size()))
+        .toList();
+  }
+
+  private Trees.Outbox outbox(NodeId self, NodeId owner) {
+    Set<NodeId> neighbours =
+        roster.hasGuests()
+            ? runnersOf(Lists.concat(grid.neighbours(owner), List.of(owner)))
+            : Set.copyOf(grid.neighbours(owner));
     return new Trees.Outbox() {
       @Override
       public byte[] seal(Consumer<WireWriter> body) {
@@ -163,7 +203,9 @@ final class Forest {
 
       @Override
       public void send(NodeId to, byte[] message) {
-        assertThat(neighbours.contains(to)).as("sent to a neighbour").isTrue();
+        assertThat(neighbours.contains(to) || isBetweenRelays(owner, to, message))
+            .as("sent to a neighbour, or between the epoch's relays")
+            .isTrue();
         sent.add(new Message(self, to, message));
         inFlight.add(sent.getLast());
       }
