@@ -534,6 +534,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A pause of 4 s suspends a join's view if both its sides change](pause-suspends-a-two-sided-join.md)
 - [A pause of 4 s suspends a view for good](pause-suspends-a-view.md)
 - [A rebuild never ended if the heaps were very unequal](rebuild-never-ends-on-unequal-heaps.md)
+- [The retries of a flooded build took the same steps](retries-of-a-build-take-the-same-steps.md)
 - [A replace suspends the live view that it reads, for good](replace-suspends-its-input.md)
 - [The move behind a threshold stops every node](threshold-move-stops-nodes.md)
 

@@ -79,6 +79,12 @@ final class BackfillPacer {
   /** Each flood of a build makes its steps so many times smaller. */
   private static final double SHRINKING = 3;
 
+  /**
+   * A scan that has flooded takes at least this many steps, times {@link #SHRINKING} for each
+   * flood. This node's memory may allow all of it at once, while another's is what runs out.
+   */
+  private static final double FLOODED_STEPS_MIN = 4;
+
   /** How much of what earlier steps have cost still counts after the next. */
   private static final double KEPT_PART = 0.75;
 
@@ -391,6 +397,10 @@ final class BackfillPacer {
               allowed * wanted / (double) rows);
       double readShare = (double) (ahead.get().readTo() - scan.cursor()) / Scan.TURN;
       share = Math.min(share, Math.max(readShare, unreadRows / (double) rows));
+    }
+    if (floods > 0) {
+      double stepsMin = FLOODED_STEPS_MIN * Math.pow(SHRINKING, floods);
+      share = Math.min(share, 1 / Math.min(stepsMin, (double) rows));
     }
     lastRows = Math.max(lastRows, Math.min(share, 1) * wanted);
     long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);

@@ -183,7 +183,7 @@ class KeptRowsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("fewerSeeds")
+  @MethodSource("seeds")
   void viewsThatReadTheTimeEqualTheirQueriesThroughFloodsAndFaults(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Payments shop = new Payments(SMALL_STEPS, 1L << 30);
