@@ -595,41 +595,24 @@ final class ViewChanges implements CatalogEdit.Builds {
     for (Map.Entry<Long, ViewChange> entry : new LinkedHashMap<>(byTicket).entrySet()) {
       long ticket = entry.getKey();
       ViewChange change = entry.getValue();
-      Optional<Suspension> ranAway =
-          change.views().stream().flatMap(view -> plan.suspension(view.id()).stream()).findFirst();
-      if (change.views().stream().anyMatch(this::isPassinglySuspended)) {
-        // An order follows, to retry it or to give it up.
-        continue;
-      }
-      if (ticket == rebuildTicket(change)) {
-        if (change.views().stream()
-            .allMatch(view -> plan.suspension(view.id()).isPresent() || plan.isBuilt(view.id()))) {
-          next = switchOn(ticket, next, version);
+      switch (stateOf(ticket, change, plan, catalog)) {
+        case ChangeState.Building _, ChangeState.HeldUp _, ChangeState.Copying _ -> {}
+        case ChangeState.Rebuilt _ -> next = switchOn(ticket, next, version);
+        case ChangeState.Ready _ -> {
+          next = prepared.has(ticket) ? next : switchOn(ticket, next, version);
+          listener.defined(ticket, version, true);
         }
-      } else if (ranAway.isPresent() && prepared.has(ticket)) {
-        abandon(
-            ticket,
-            ranAway(
-                change.views().stream()
-                    .filter(view -> plan.suspension(view.id()).isPresent())
-                    .findFirst()
-                    .orElseThrow()
-                    .name(),
-                ranAway.get(),
-                "Nothing of the transaction was saved."));
-      } else if (ranAway.isPresent() && !change.replaced().isEmpty()) {
-        abandon(ticket, ranAway(change.name(), ranAway.get(), "The last query version goes on."));
-      } else if (ranAway.isPresent()) {
-        next = switchOn(ticket, next, version);
-        listener.rejected(
-            ticket,
-            ranAway(change.name(), ranAway.get(), "The view is suspended. Replace it or drop it."));
-      } else if (catalog.level().isAtLeast(Level.V9) && copies.halt(change).isPresent()) {
-        abandon(ticket, lacksCopy(change.name(), copies.halt(change).orElseThrow()));
-      } else if (change.isBuilt(plan)
-          && (!catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan, catalog))) {
-        next = prepared.has(ticket) ? next : switchOn(ticket, next, version);
-        listener.defined(ticket, version, true);
+        case ChangeState.LacksCopy(Suspension why) ->
+            abandon(ticket, lacksCopy(change.name(), why));
+        case ChangeState.RanAway(Relation.View view, Suspension why) when prepared.has(ticket) ->
+            abandon(ticket, ranAway(view.name(), why, "Nothing of the transaction was saved."));
+        case ChangeState.RanAway(_, Suspension why) when !change.replaced().isEmpty() ->
+            abandon(ticket, ranAway(change.name(), why, "The last query version goes on."));
+        case ChangeState.RanAway(_, Suspension why) -> {
+          next = switchOn(ticket, next, version);
+          listener.rejected(
+              ticket, ranAway(change.name(), why, "The view is suspended. Replace it or drop it."));
+        }
       }
     }
     if (catalog.level().isAtLeast(Level.V6)) {
@@ -641,6 +624,34 @@ final class ViewChanges implements CatalogEdit.Builds {
           .forEach(planner::putOnTrial);
     }
     return next;
+  }
+
+  private ChangeState stateOf(long ticket, ViewChange change, Plan plan, CatalogVersion catalog) {
+    if (change.views().stream().anyMatch(this::isPassinglySuspended)) {
+      return new ChangeState.HeldUp();
+    }
+    if (ticket == rebuildTicket(change)) {
+      return change.views().stream()
+              .allMatch(view -> plan.suspension(view.id()).isPresent() || plan.isBuilt(view.id()))
+          ? new ChangeState.Rebuilt()
+          : new ChangeState.Building();
+    }
+    for (Relation.View view : change.views()) {
+      Optional<Suspension> why = plan.suspension(view.id());
+      if (why.isPresent()) {
+        return new ChangeState.RanAway(view, why.get());
+      }
+    }
+    Optional<Suspension> halt = copies.halt(change);
+    if (halt.isPresent() && catalog.level().isAtLeast(Level.V9)) {
+      return new ChangeState.LacksCopy(halt.get());
+    }
+    if (!change.isBuilt(plan)) {
+      return new ChangeState.Building();
+    }
+    return !catalog.level().isAtLeast(Level.V6) || copies.areReady(change, plan, catalog)
+        ? new ChangeState.Ready()
+        : new ChangeState.Copying();
   }
 
   /** A join that is shared by leaving its filters till later may be small once they come first. */
