@@ -22,9 +22,9 @@ These verdicts come from reading, except where a run is named. No test was run a
 | `RacingTest`, a stranded owner | Rounds are no longer dropped after 8 s, so the test tells the runners to forget. Its assertion is the same |
 | `Forest` | On two hops, a message may go to any owner, since a relay may be in another column. That check is empty there. A count of the messages among 266 shards, and `EpochCostTest`, bound the traffic instead. Since mended: beyond its neighbours, only an epoch's relay may send, to another relay, and only of the hop between them |
 | `LongReadsTest` | Deleted with its rule. `BackgroundTest` checks that long tasks yield, still advance, and let a short one pass. Its tasks are stand-ins. The simulator's `LargeHistoryTest` still checks that a real scan holds back no write |
-| `halted_copy_ends_subscription.py` | Deleted. It demanded the difference, and the replace now gets `54000` while the subscriber goes on. `LargeReplaceTest` checks that for a full disk, though not the code of the error, since its author is killed. A copy that a flood halts has no test, and had none |
+| `halted_copy_ends_subscription.py` | Deleted. It demanded the difference, and the replace now gets `54000` while the subscriber goes on. `LargeReplaceTest` checks that for a full disk, though not the code of the error, since its author is killed. A copy that a flood halts had no test. [Both have one now](#a-replace-whose-copy-halts) |
 | `LargeReplaceTest`, the `72000` | The same assertions, but the disks now fill after the switch. The guide states that limit |
-| `FullDiskTest.aReplaceDoesWithoutACopyThatCannotFit` | It was overlooked, and failed in CI, since it demands the old rule. A replacement is as strict if it demands the old query version, and still that no view is left building and that a `DELETE` succeeds |
+| `FullDiskTest.aReplaceDoesWithoutACopyThatCannotFit` | It was overlooked, and failed in CI, since it demands the old rule. A replacement is as strict if it demands the old query version, and still that no view is left building and that a `DELETE` succeeds. [It was checked](#a-replace-whose-copy-halts) |
 | `TermsTest` | A shard may now go back to its former owner within a routing term. It checks that the owner still counts as replaced |
 | `SpreadTest` | An interval of 500 ms is spread over 50 ms, and not 300. The default's case is unchanged |
 | `RollingUpgradeTest` | It demanded that old views keep a changed function. It now demands that just those views are replaced, and that subscribers get the difference. A view whose replace is refused must still keep the old function |
@@ -50,6 +50,21 @@ These verdicts come from reading, except where a run is named. No test was run a
 | `StoreHorizonTest`, `ArchitectureTest`, `DocsLinksTest`, `ChaosCommandTest`, `RolesTest`, `TransactionalDefinitionsTest`, `BackfillPacerTest`, `WideLogTest` | They gained cases or assertions, and lost none |
 | `OverloadsTest` | Its case of the doubling wait moved to `ShareWaitsTest`, with the same numbers |
 | `LargeHistoryTest`, `MemoryAccountsTest`, and the rest | Only signatures or shared fixtures changed. No test imports the seven Python scenes that were deleted |
+
+## A replace whose copy halts
+
+A later tester (a model), which wrote neither the rule nor the test, checked `FullDiskTest.aReplaceWhoseCopyCannotFitIsGivenUp` as of `74c6dda7e`. **It was looser than what it replaced,** in two ways.
+The old test proved that the new query fits, and the new one would also pass if any replace on such disks were given up. Nor did it look at the subscriber, for whose sake the rule had changed.
+It now demands that the subscriber gets the `DELETE` from the old query version. `theSameReplaceIsMadeIfNobodySubscribes` has the old assertions.
+
+| the copy is halted by | the author gets | test |
+|---|---|---|
+| a flood | `54000` | `HaltedCopyTest.aFloodFailsTheReplace` |
+| full disks | `53100`, since its node cancels any build at the reserve, 20 s before a copy is halted | `HaltedCopyTest.fullDisksFailTheReplace` |
+| full disks, with no such cancel | `54000` | `FailingDefinitionsTest`, on the catalog alone |
+
+The first two also compare a subscriber's copy after a write, and again after a second replace that succeeds. The guide had promised `54000` for full disks too, and now names both.
+We found no way to have a waiting author see that `54000`. To pause its node stops a cluster of three on full disks.
 
 ## The promises
 

@@ -3,10 +3,13 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.core.Batch;
+import dev.dunlin.core.ChangeOp;
+import dev.dunlin.core.Changes;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.SqlState;
 import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
+import dev.dunlin.engine.api.Subscription;
 import dev.dunlin.expr.Ops;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.plan.Relation;
@@ -29,6 +32,8 @@ class FullDiskTest {
   private static final long SECOND = 1_000_000;
   private static final int ROWS_AT_ONCE = 40;
   private static final int ROW_BYTES = 5_000;
+  private static final String GROUPING =
+      "CREATE OR REPLACE MATERIALIZED VIEW g AS SELECT v, count(*) AS n FROM t GROUP BY v HAVING count(*) > ";
 
   private final Console console = Console.quick(3, Settings.DEFAULT, 1L << 30);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -234,29 +239,52 @@ class FullDiskTest {
   /** With its author gone, nothing cancels the replace at the reserve. */
   @Test
   void aReplaceWhoseCopyCannotFitIsGivenUp() {
+    fillUnderAGrouping();
+    Relation view = database().catalog().find("g").orElseThrow();
+    Subscription subscription = database().subscribe(view, OptionalLong.empty(), false, 0);
+    console.await(subscription.next());
+
+    replaceAndLeave();
+
+    assertThat(database().catalog().find("g").orElseThrow().queryVersion()).isEqualTo(1);
+    assertThat(write("DELETE FROM t WHERE k = 0")).isEqualTo(Console.DONE);
+    assertThat(console.countRows(database(), "SELECT v FROM g")).isEqualTo(rowCount - 1);
+    Changes changes;
+    do {
+      changes = console.await(subscription.next());
+      assertThat(changes.queryVersion()).isOne();
+    } while (changes.ops().isEmpty());
+    assertThat(changes.ops()).containsExactly(ChangeOp.DELETE);
+  }
+
+  /** So it is the copy that does not fit in the test above, and nothing else of the replace. */
+  @Test
+  void theSameReplaceIsMadeIfNobodySubscribes() {
+    fillUnderAGrouping();
+
+    replaceAndLeave();
+
+    assertThat(database().catalog().find("g").orElseThrow().queryVersion()).isEqualTo(2);
+    assertThat(write("DELETE FROM t WHERE k = 0")).isEqualTo(Console.DONE);
+  }
+
+  private void fillUnderAGrouping() {
     limitDisks();
     console.define(database(), "CREATE TABLE t (k INT PRIMARY KEY, v TEXT)");
-    String replace =
-        "CREATE OR REPLACE MATERIALIZED VIEW g AS SELECT v, count(*) AS n FROM t GROUP BY v HAVING count(*) > ";
-    console.define(database(), replace + 0);
+    console.define(database(), GROUPING + 0);
     while (rowCount < 3_200) {
       var _ = insert("");
     }
-    Relation view = database().catalog().find("g").orElseThrow();
-    console.await(database().subscribe(view, OptionalLong.empty(), false, 0).next());
-    Machine author = console.cluster.machines().getLast();
+  }
 
-    var _ = console.startDefine(author.process().orElseThrow().database(), replace + -1);
+  private void replaceAndLeave() {
+    Machine author = console.cluster.machines().getLast();
+    var _ = console.startDefine(author.process().orElseThrow().database(), GROUPING + -1);
     console.awaitUntil(() -> !database().viewStates().isEmpty());
     console.cluster.stop(author, Cluster.Ending.KILL);
     console.cluster.start(author);
     console.scheduler.runFor(180 * SECOND);
-
     assertThat(database().viewStates()).isEmpty();
-    assertThat(database().catalog().find("g").orElseThrow().queryVersion()).isEqualTo(1);
-    assertThat(write("DELETE FROM t WHERE k = 0")).isEqualTo(Console.DONE);
-    assertThat(console.countRows(database(), "SELECT v FROM g"))
-        .isEqualTo(console.countRows(database(), "SELECT DISTINCT v FROM t"));
   }
 
   private void joinWithCards() {

@@ -9,6 +9,7 @@ import dev.dunlin.core.NodeId;
 import dev.dunlin.core.RelationId;
 import dev.dunlin.core.SqlException;
 import dev.dunlin.core.SqlState;
+import dev.dunlin.dataflow.Plan;
 import dev.dunlin.dataflow.Planner;
 import dev.dunlin.dataflow.Suspension;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
@@ -101,6 +102,24 @@ class FailingDefinitionsTest implements CatalogStateMachine.Listener {
     assertThat(rules().building()).hasSize(1);
     close(List.of(new Command.Clock(1)));
 
+    assertThatARestartAgrees();
+  }
+
+  /** The order is what a spent disk brings, if the author's node has not canceled the replace. */
+  @Test
+  void aReplaceWhoseCopyIsHaltedIsRefusedAndTheOldViewGoesOn() {
+    close(List.of(view("v", 0, "t"), view("other", 0, "t")));
+    RelationId old = idOf("v");
+    close(List.of(view("v", 2, "t")));
+    long ticket = lastTicket;
+    order(new BuildOrder.KeepRows(rules().building().getFirst().id(), List.of(old)));
+    order(new BuildOrder.SuspendView(Plan.copyOf(old), BuildOrder.Cause.REBUILD_FAILED));
+
+    assertThat(outcomes).containsEntry(ticket, SqlState.LIMIT_EXCEEDED);
+    assertThat(rules().building()).isEmpty();
+    assertThat(rules().plan().has(Plan.copyOf(old))).isFalse();
+    assertThat(idOf("v")).isEqualTo(old);
+    assertThat(rules().plan().suspension(old)).isEmpty();
     assertThatARestartAgrees();
   }
 
