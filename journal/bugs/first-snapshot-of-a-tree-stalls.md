@@ -8,6 +8,7 @@
 
 **Fix.** Such a table gets its first snapshot by way of the temporary table, in one statement. That needs the right `TEMPORARY`.
 At first a whole refill ran, which a tester (a model) showed to fail if a trigger sets a column. Now only the insert does.
+That way was still taken only after a first try had failed, so the sink showed a stall, and then paused for nine times as long as that snapshot had taken. A table that refers to itself now takes it at once.
 
 **Test.** `fixed/test_first_snapshot_of_a_tree_stalls.py` and `test_first_snapshot_of_a_tree_is_refused.py`.
 

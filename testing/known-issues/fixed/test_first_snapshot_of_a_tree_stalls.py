@@ -1,4 +1,4 @@
-"""A sink's empty table refers to itself. A first snapshot that satisfies the foreign key must arrive."""
+"""A sink's empty table refers to itself. A first snapshot that satisfies the foreign key must arrive at the first try."""
 
 import pytest
 from rig import expect, until
@@ -13,8 +13,9 @@ def run(cluster, count):
         f"INSERT INTO t SELECT i, nullif(i / 2, 0), md5(i::text) FROM generate_series(1, {count}) i",
         pair.sink("t"),
     )
-    is_there = until(lambda: pair.agree("SELECT count(*) FROM t", "SELECT count(*) FROM copy"), 30)
-    expect(is_there, f"the sink shows {pair.state('k')}")
+    counts = ("SELECT count(*) FROM t", "SELECT count(*) FROM copy")
+    until(lambda: pair.is_stalled("k") or pair.agree(*counts), 30, pause=0.02)
+    expect(pair.agree(*counts), f"the sink shows {pair.state('k')}")
 
 
 @pytest.mark.race

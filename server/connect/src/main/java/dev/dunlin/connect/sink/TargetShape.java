@@ -18,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param storage changes whenever the table may have lost its rows with no DELETE
  * @param seesDeletes whether a user's trigger fires at a delete
  * @param hasTriggers whether it has any trigger of a user
+ * @param refersToItself whether a foreign key leads from some of its rows to others
  * @param rowsWritten a count that rises with each row of it that this session writes
  * @param hazard why the table is refused, and the safe way
  */
@@ -27,6 +28,7 @@ record TargetShape(
     Map<String, Column> columns,
     boolean seesDeletes,
     boolean hasTriggers,
+    boolean refersToItself,
     long rowsWritten,
     @Nullable String hazard) {
   /**
@@ -45,6 +47,7 @@ record TargetShape(
           FROM pg_class WHERE oid = ANY (ARRAY(TABLE parts))),
         'seesDeletes', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE parts)) AND tgtype & 8 <> 0 AND NOT tgisinternal),
         'hasTriggers', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE parts)) AND NOT tgisinternal),
+        'refersToItself', EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND ARRAY[conrelid, confrelid] <@ ARRAY(TABLE parts)),
         'rowsWritten', (
           SELECT sum(pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part) + pg_stat_get_xact_tuples_deleted(part))
           FROM parts),

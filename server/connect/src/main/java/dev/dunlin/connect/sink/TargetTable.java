@@ -56,7 +56,7 @@ final class TargetTable {
   private final Optional<List<Integer>> key;
   private final List<Step> batch = new ArrayList<>();
   private long batchCharacters;
-  private TargetShape shape = new TargetShape(0, "", Map.of(), false, false, 0, null);
+  private TargetShape shape = new TargetShape(0, "", Map.of(), false, false, false, 0, null);
   private List<RoundingCheck> roundings = List.of();
   private @Nullable Refill refill;
 
@@ -104,15 +104,15 @@ final class TargetTable {
 
   /**
    * All the relation's rows follow, and replace those that the table has. An empty table takes them
-   * directly, unless the last try has failed: a refill is one statement, so constraints hold it to
-   * no order of rows.
+   * directly, unless it refers to itself or the last try has failed: a refill is one statement, so
+   * constraints hold it to no order of rows.
    */
   void beginSnapshot(TableBookmark last) throws SQLException {
     isSnapshot = true;
     boolean hasRows = database.hasRows(quotedName);
     boolean isRefill =
         Refill.isAllowed(database)
-            ? hasRows || last.isOutdated()
+            ? hasRows || shape.refersToItself() || last.isOutdated()
             : hasRows && !mayInsertAgain(quotedName);
     if (isRefill) {
       refill = new Refill(database, quotedName, columns);
