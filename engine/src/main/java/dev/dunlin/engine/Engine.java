@@ -2,6 +2,7 @@ package dev.dunlin.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -596,7 +597,8 @@ public final class Engine {
     evacuation.tick(seat, resourcePressure);
     evacuation.reviewCpu(
         seat,
-        shardReplicas.spares().isOwnerOutdone() || (run != null && run.epochs().isOftenDeposed()));
+        run == null ? Starvation.Race.NONE : run.epochs().race(),
+ localShards.catalogHistory());
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }

@@ -1,5 +1,6 @@
 package dev.dunlin.engine;
 
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.machine.protocol.Shortage;
@@ -103,11 +104,12 @@ final class Evacuation {
     return holdings.owned() == 0 && holdings.copying() > 0;
   }
 
-  /** {@code isOutrun} says whether a spare does clearly better with a shard that this node owns. */
-  void reviewCpu(@Nullable Seat seat, boolean isOutrun) {
+  void reviewCpu(@Nullable Seat seat, Starvation.Race race, CatalogHistory catalogs) {
     hasSpares = seat == null ? hasSpares : seat.roster.hasGuests();
 
-    if (isStarved != starvation.judge(isOutrun, environment.eventLoop().nowMillis())) {
+    Starvation.Reading reading = new Starvation.Reading(environment.eventLoop().nowMillis(), race,
+ seat == null ? 0 : seat.roster.number(), catalogs.epochCatalog().catalog().relations().size(), seat != null && seat.roster.isSlow(seat.self));
+    if (isStarved != starvation.judge(reading)) {
       isStarved = !isStarved;
       announce(
           isStarved

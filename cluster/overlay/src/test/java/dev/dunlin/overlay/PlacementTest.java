@@ -519,7 +519,7 @@ class PlacementTest {
     return settle(Placement.next(roster, marking(node, slow)).orElse(roster));
   }
 
-  private static Facts marking(NodeId node, boolean slow) {
+  static Facts marking(NodeId node, boolean slow) {
     return new Facts(
         List.of(),
         Set.of(),

@@ -2,6 +2,7 @@ package dev.dunlin.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import dev.dunlin.core.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,6 +44,19 @@ class ReturnsTest {
       }
     }
     assertThat(roster.routing()).isEqualTo(first.routing());
+  }
+
+  @Test
+  void marksOfNodesThatOwnNothingKeepNoSlowOwnerWaiting() {
+    start(roster.members().stream().map(Member::id).toList());
+    settle();
+    List<NodeId> owners = roster.shards().stream().map(Shard::owner).toList();
+    for (NodeId slow : owners.subList(0, 52)) {
+      adopt(Placement.next(roster, PlacementTest.marking(slow, true)).orElseThrow());
+      settle();
+      assertThat(new Ring(roster).ownedBy(slow)).isEmpty();
+    }
+    assertThat(roster.members()).filteredOn(Member::slow).hasSize(50);
   }
 
   /** Each shard is left a replica, and enough keepers of its log. */

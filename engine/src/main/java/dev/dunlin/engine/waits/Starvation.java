@@ -6,39 +6,105 @@ package dev.dunlin.engine.waits;
  * a shortage that all share moves nothing. Results do not wait for such an owner, but reads,
  * commits and checkpoints do.
  *
- * <p>Each move costs rosters, so moves have a budget. A roster marks only a few members at a time,
- * and a mark lasts for some seconds after the move. A longer one could keep the next owner waiting
- * until its lag stops all checkpoints.
+ * <p>Each move costs rosters and leaves a cold spare, which makes other owners look worse. So only
+ * time in which the cluster is calm counts against an owner, and a node that is marked again stays
+ * so for longer. See journal/guards-against-repeated-moves.md.
  */
 public final class Starvation {
   /** Longer than it takes the spares on a crowded machine to rest, which is the cheaper cure. */
   private static final long PATIENCE_MILLIS = 8_000;
 
+  /** An owner is behind a spare that is so far ahead, which is more than a collection's pause. */
+  private static final long LEAD_MILLIS_MIN = 500;
+
+  /** This owner holds up the checkpoints, and so soon all writes. It cannot wait for rosters. */
+  private static final long LEAD_MILLIS_OF_HOPELESS = 4_000;
+
+  /** Where spares lead more logs than either of these allows, all nodes are slow. */
+  private static final int FEW_STAND_INS = 3;
+
+  private static final int SHARDS_FOR_EACH_STAND_IN = 12;
+
+  /** With more new ones in that time, every event loop is busy with planning. */
+  private static final int FEW_RELATIONS = 5;
+
+  private static final long PLANNING_MILLIS = 1_000;
+
   /** A request stands for this long after the owner has caught up, or has given its shard away. */
   private static final long LINGER_MILLIS = 10_000;
+
+  private static final long SECOND_MARK_MILLIS = 300_000;
+  private static final int MARK_GROWTH = 4;
+  private static final long MARK_MILLIS_MAX = 3_600_000;
 
   /** A longer gap between two calls was a pause, after which the owner may catch up at once. */
   private static final long STEP_MILLIS_MAX = 1_000;
 
-  private long judgedAtMillis;
+  /**
+   * How things stand with the shard that this node owns.
+   *
+   * @param leadMillis by which its quickest spare is ahead
+   * @param isOftenDeposed whether spares keep having to close its epochs
+   * @param standInCount how many logs of the cluster are led by spares
+   */
+  public record Race(long leadMillis, boolean isOftenDeposed, int standInCount, int shardCount) {
+    public static final Race NONE = new Race(0, false, 0, 0);
 
-  /** The time for which it has been outrun, less the time for which it has not. */
-  private long debtMillis;
-
-  private long asksUntilMillis = Long.MIN_VALUE;
+    private boolean isLost() {
+      return leadMillis >= LEAD_MILLIS_MIN
+          || (isOftenDeposed
+              && standInCount <= Math.max(FEW_STAND_INS, shardCount / SHARDS_FOR_EACH_STAND_IN));
+    }
+  }
 
   /**
-   * Returns whether the node should be marked slow.
+   * What a node reads at each tick.
    *
-   * @param isOutrun whether this node owns a shard, and a spare of that is well ahead of it
+   * @param roster the number of the newest
+   * @param isMarked whether that calls this node slow
    */
-  public boolean judge(boolean isOutrun, long nowMillis) {
-    long step = Math.clamp(nowMillis - judgedAtMillis, 0, STEP_MILLIS_MAX);
-    judgedAtMillis = nowMillis;
-    debtMillis = Math.clamp(debtMillis + (isOutrun ? step : -step), 0, PATIENCE_MILLIS);
-    if (debtMillis == PATIENCE_MILLIS) {
-      asksUntilMillis = nowMillis + LINGER_MILLIS;
+  public record Reading(
+      long nowMillis, Race race, long roster, int relationCount, boolean isMarked) {}
+
+  private Reading last = new Reading(0, Race.NONE, 0, 0, false);
+  private Reading beforePlanning = last;
+
+  /** The calm time for which it has been outrun, less the time for which it has not. */
+  private long debtMillis;
+
+  private long dueAtMillis;
+  private long markMillis = LINGER_MILLIS;
+  private boolean isAsking;
+  private boolean wasGranted;
+
+  /** Returns whether the node should be marked slow. */
+  public boolean judge(Reading now) {
+    long step = Math.clamp(now.nowMillis() - last.nowMillis(), 0, STEP_MILLIS_MAX);
+    debtMillis = Math.clamp(debtMillis + (now.race().isLost() ? step : -step), 0, PATIENCE_MILLIS);
+    if (!isAsking && !isCalm(now)) {
+      debtMillis = 0;
     }
-    return nowMillis < asksUntilMillis;
+    last = now;
+    if (now.nowMillis() - beforePlanning.nowMillis() >= PLANNING_MILLIS) {
+      beforePlanning = now;
+    }
+
+    wasGranted |= isAsking && now.isMarked();
+    if (debtMillis == PATIENCE_MILLIS) {
+      isAsking = true;
+      dueAtMillis = now.nowMillis();
+    } else if (now.nowMillis() - dueAtMillis >= (wasGranted ? markMillis : LINGER_MILLIS)) {
+      if (wasGranted) {
+        markMillis = Math.clamp(MARK_GROWTH * markMillis, SECOND_MARK_MILLIS, MARK_MILLIS_MAX);
+      }
+      isAsking = false;
+      wasGranted = false;
+    }
+    return isAsking;
+  }
+
+  private boolean isCalm(Reading now) {
+    return now.relationCount() <= beforePlanning.relationCount() + FEW_RELATIONS
+        && (now.roster() == last.roster() || now.race().leadMillis() >= LEAD_MILLIS_OF_HOPELESS);
   }
 }

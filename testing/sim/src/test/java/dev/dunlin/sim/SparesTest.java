@@ -155,7 +155,7 @@ class SparesTest {
 
     long routing = roster().routing();
     cluster.stop(owner.machine(), Cluster.Ending.KILL);
-    console.awaitUntil(() -> !standby.progress().isEmpty());
+    assertThat(console.scheduler.poll(() -> !standby.progress().isEmpty(), 2 * SECOND)).isTrue();
     console.scheduler.runFor(SECOND);
     standby.hold(_ -> false);
     console.scheduler.runFor(2 * SECOND);

@@ -2,6 +2,7 @@ package dev.dunlin.engine.replica.epoch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
@@ -68,8 +69,7 @@ public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
   private static final long HURRY_MILLIS_MAX = 5_000;
 
-  private static final int FEW_STAND_INS = 3;
-  private static final int SHARDS_FOR_EACH_STAND_IN = 12;
+  
 
   private final Ring ring;
   private final boolean isActive;
@@ -462,13 +462,10 @@ public final class Epochs {
     safeCutWanted = Math.max(safeCutWanted, epochMin);
   }
 
-  /**
-   * Whether spares keep closing this node's epochs, while few other shards need that. If many do,
-   * all nodes are slow, as while thousands of views are planned, and no move would help.
-   */
-  public boolean isOftenDeposed() {
-    return takeovers.isOftenDeposed()
-        && leadingSpares.size() <= Math.max(FEW_STAND_INS, shardCount() / SHARDS_FOR_EACH_STAND_IN);
+  /** How an owner does against its spares. */
+  public Starvation.Race race() {
+    return new Starvation.Race(
+        spares.leadMillis(), takeovers.isOftenDeposed(), leadingSpares.size(), shardCount());
   }
 
   /** Another node has closed this epoch. */

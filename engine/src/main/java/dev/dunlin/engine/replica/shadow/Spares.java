@@ -25,8 +25,7 @@ public final class Spares {
   /** A spare repeats its need, so one that is silent for this long is resting or gone. */
   private static final long NEED_MILLIS_MAX = 5_000;
 
-  /** An owner is behind a spare that is so far ahead, which is more than a collection's pause. */
-  private static final long AHEAD_MILLIS_MIN = 500;
+  
 
   /** Several epochs are always on their way, and a few more pass in a tick. */
   private static final int NEAR_EPOCHS = 14;
@@ -119,12 +118,12 @@ public final class Spares {
     return ifRunning(new Copy(shard, spare)).map(ReplicaMessage.Need::finished).orElse(0L);
   }
 
-  /** Whether a shard that this node owns has a spare which is far ahead of it. */
-  public boolean isOwnerOutdone() {
+  /** By how much the quickest spare of a shard that this node owns is ahead of it. */
+  public long leadMillis() {
     return needs.keySet().stream()
         .filter(copy -> leads.containsKey(copy.shard()))
         .flatMap(copy -> ifRunning(copy).stream())
-        .anyMatch(need -> need.aheadMillis() >= AHEAD_MILLIS_MIN);
+        .mapToLong(ReplicaMessage.Need::aheadMillis).max().orElse(0);
   }
 
   /** Whether the shard's other spare says that it is well ahead of this node's. */
