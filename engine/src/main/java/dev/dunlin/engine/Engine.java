@@ -2,7 +2,6 @@ package dev.dunlin.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.MalformedException;
 import dev.dunlin.core.NodeId;
@@ -25,6 +24,7 @@ import dev.dunlin.engine.replica.shadow.Peers;
 import dev.dunlin.engine.replica.shadow.ShardReplicas;
 import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.waits.AwakeClock;
+import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.membership.Membership;
 import dev.dunlin.membership.MembershipThread;
@@ -598,7 +598,7 @@ public final class Engine {
     evacuation.reviewCpu(
         seat,
         run == null ? Starvation.Race.NONE : run.epochs().race(),
- localShards.catalogHistory());
+        localShards.catalogHistory());
     if (health.takeLateSync() || !localShards.haveSlack()) {
       checkpointThread.giveWay();
     }

@@ -1,8 +1,8 @@
 package dev.dunlin.engine;
 
-import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.checkpoint.Room;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.Shortage;
 import dev.dunlin.engine.replica.resident.ResourcePressure;
 import dev.dunlin.engine.waits.Starvation;
@@ -107,8 +107,13 @@ final class Evacuation {
   void reviewCpu(@Nullable Seat seat, Starvation.Race race, CatalogHistory catalogs) {
     hasSpares = seat == null ? hasSpares : seat.roster.hasGuests();
 
-    Starvation.Reading reading = new Starvation.Reading(environment.eventLoop().nowMillis(), race,
- seat == null ? 0 : seat.roster.number(), catalogs.epochCatalog().catalog().relations().size(), seat != null && seat.roster.isSlow(seat.self));
+    Starvation.Reading reading =
+        new Starvation.Reading(
+            environment.eventLoop().nowMillis(),
+            race,
+            seat == null ? 0 : seat.roster.number(),
+            catalogs.epochCatalog().catalog().relations().size(),
+            seat != null && seat.roster.isSlow(seat.self));
     if (isStarved != starvation.judge(reading)) {
       isStarved = !isStarved;
       announce(

@@ -296,6 +296,7 @@ final class TermRuntime implements LocalShards.Listener {
   void abandon() {
     abandoned = true;
     parts.resourcePressure().setArrearsBytes(0);
+    parts.resourcePressure().setKeptHopBytes(0);
     if (owner != null) {
       owner.abandon();
     }
@@ -454,6 +455,8 @@ final class TermRuntime implements LocalShards.Listener {
       out.stranded(whyStranded.get());
       return;
     }
+    trees.safeThrough(localShards.catalogHistory().safeCut());
+    parts.resourcePressure().setKeptHopBytes(trees.keptBytes());
     parts
         .resourcePressure()
         .setArrearsBytes(
@@ -591,11 +594,7 @@ final class TermRuntime implements LocalShards.Listener {
 
     @Override
     public void lost(int route, long epoch) {
-      if (epochs.needs(route, epoch)) {
-        out.stranded(
-            "nobody keeps what it lacks of epoch %d on the route \"%s\""
-                .formatted(epoch, Routes.label(route)));
-      }
+      epochs.lost(route, epoch);
     }
 
     @Override
@@ -612,6 +611,7 @@ final class TermRuntime implements LocalShards.Listener {
       if (owner != null) {
         observer.stepped(epoch, route, Environment.RouteStep.RECEIVED);
       }
+      epochs.delivered(route, epoch);
       List<List<Section>> byShard =
           delivery.byShard().subList(firstIndex, firstIndex + shards.size());
       if (!deliveries.isEmpty() && Routes.isForShards(route)) {

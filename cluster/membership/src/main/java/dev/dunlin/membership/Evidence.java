@@ -106,6 +106,19 @@ final class Evidence {
         || (!started.isEmpty() && !view.isActive);
   }
 
+  /** Whether a slow owner's successor is ready. Until it has the shard, no checkpoint may end. */
+  boolean relievesSlowOwner() {
+    return view.roster.hasGuests()
+        && view.roster.shards().stream()
+            .anyMatch(shard ->
+                shard
+                        .successor()
+                        .map(seated::get)
+                        .filter(request -> request.warm().contains(shard.id()))
+                        .isPresent()
+                    && view.roster.isSlow(shard.owner()));
+  }
+
   /** How many voters that are down ask to be named. */
   int returnedCount() {
     return returned.size();

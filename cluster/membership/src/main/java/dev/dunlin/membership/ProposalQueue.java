@@ -159,7 +159,12 @@ final class ProposalQueue {
   }
 
   private long dueMillis(Evidence evidence) {
-    long due = Math.max(wantedMillis + GATHER_MILLIS, restedMillis());
+    long due =
+        Math.max(
+            wantedMillis + GATHER_MILLIS,
+            evidence.relievesSlowOwner()
+                ? view.adoptedMillis + ROUTINE_GAP_MILLIS
+                : restedMillis());
     if (pressedMillis != Self.NEVER) {
       due = pressedMillis + (evidence.verdict.isUnsettled() ? SETTLE_MILLIS : 0);
       if (!evidence.isUrgent()) {

@@ -2,7 +2,6 @@ package dev.dunlin.overlay;
 
 import static dev.dunlin.core.Invariants.check;
 
-import java.util.stream.Stream;
 import dev.dunlin.core.NodeId;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes each roster from the one before. It edits, and never starts afresh, so a change moves only
@@ -218,19 +218,25 @@ public final class Placement {
   /**
    * Those that are marked already come first. While a node stops, the others are all needed.
    *
-   * <p>Among guests, marks that have long done their work must not keep a lagging owner waiting until
-   * it stops all checkpoints. So one owner at a time comes before those.
+   * <p>Among guests, marks that have long done their work must not keep a lagging owner waiting
+   * until it stops all checkpoints. So one owner at a time comes before those.
    */
   private static Set<NodeId> slowMembers(Draft draft, Facts facts) {
     boolean isOneStopping = draft.members.values().stream().anyMatch(Member::stopping);
-    List<Member> asking = draft.members.values().stream()
-        .filter(member -> !facts.down().contains(member.id()))
-        .filter(member -> member.slow() || !isOneStopping)
-        .filter(member -> facts.slow().getOrDefault(member.id(), member.slow()))
-        .sorted(Comparator.comparing(member -> !member.slow())).toList();
+    List<Member> asking =
+        draft.members.values().stream()
+            .filter(member -> !facts.down().contains(member.id()))
+            .filter(member -> member.slow() || !isOneStopping)
+            .filter(member -> facts.slow().getOrDefault(member.id(), member.slow()))
+            .sorted(Comparator.comparing(member -> !member.slow()))
+            .toList();
     Set<NodeId> owners = draft.groups.stream().map(Draft.Group::owner).collect(Collectors.toSet());
-    Stream<Member> nextToMove = asking.stream().filter(member -> draft.hasGuests() && owners.contains(member.id())).limit(1);
-    return Stream.concat(nextToMove, asking.stream()).distinct()
+    Stream<Member> nextToMove =
+        asking.stream()
+            .filter(member -> draft.hasGuests() && owners.contains(member.id()))
+            .limit(1);
+    return Stream.concat(nextToMove, asking.stream())
+        .distinct()
         .limit(
             Math.max(
                 1,

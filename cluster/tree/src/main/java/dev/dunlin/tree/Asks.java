@@ -68,6 +68,9 @@ final class Asks {
   /** A replay keeps thousands of rounds open, and nothing is lost then. */
   private static final int ROUNDS_PER_PASS_MAX = 32;
 
+  /** An owner or an heir may need any round after the last checkpoint, so those get more room. */
+  private static final int UNSAFE_KEPT_FACTOR = 4;
+
   private final Station station;
   private final Rounds rounds;
   private final Crew crew;
@@ -87,6 +90,7 @@ final class Asks {
   private final List<Round> missed = new ArrayList<>();
 
   private long keptBytes;
+  private long safeCut;
   private boolean isTimerSet;
 
   Asks(Station station, Rounds rounds, Crew crew, Trees.Outbox out, Consumer<Outgoing> release) {
@@ -359,9 +363,18 @@ final class Asks {
         }));
   }
 
+  void safeThrough(long cut) {
+    safeCut = cut;
+  }
+
+  long keptBytes() {
+    return keptBytes;
+  }
+
   private void dropOld() {
     while (!kept.isEmpty()
-        && (keptBytes > crew.racing.keptBytesMax()
+        && (keptBytes / (kept.getFirst().epoch() > safeCut ? UNSAFE_KEPT_FACTOR : 1)
+                > crew.racing.keptBytesMax()
             || rounds.isForgotten(kept.getFirst().epoch()))) {
       Round round = kept.removeFirst();
       keptBytes -= round.asks.countedBytes;

@@ -369,6 +369,18 @@ public final class Trees {
     rounds.forgetBefore(epoch);
   }
 
+  /** A checkpoint of this epoch is completed, so no replay needs the rounds up to it. */
+  public void safeThrough(long cut) {
+    if (asks != null) {
+      asks.safeThrough(cut);
+    }
+  }
+
+  /** What it keeps for runners that may ask. */
+  public long keptBytes() {
+    return asks == null ? 0 : asks.keptBytes();
+  }
+
   private void opened(Round round) {
     if (asks != null) {
       asks.opened(round);

@@ -50,6 +50,9 @@ public final class Starvation {
   public record Race(long leadMillis, boolean isOftenDeposed, int standInCount, int shardCount) {
     public static final Race NONE = new Race(0, false, 0, 0);
 
+    /** The owner can get no further, so there is nothing to wait for. */
+    public static final Race OVER = new Race(Long.MAX_VALUE, false, 0, 0);
+
     private boolean isLost() {
       return leadMillis >= LEAD_MILLIS_MIN
           || (isOftenDeposed
@@ -90,7 +93,7 @@ public final class Starvation {
     }
 
     wasGranted |= isAsking && now.isMarked();
-    if (debtMillis == PATIENCE_MILLIS) {
+    if (debtMillis == PATIENCE_MILLIS || now.race().equals(Race.OVER)) {
       isAsking = true;
       dueAtMillis = now.nowMillis();
     } else if (now.nowMillis() - dueAtMillis >= (wasGranted ? markMillis : LINGER_MILLIS)) {

@@ -90,6 +90,12 @@ class StarvationTest {
   }
 
   @Test
+  void anOwnerThatCanGetNoFurtherAsksAtOnce() {
+    rosterGapMillis = 100;
+    assertThat(run(1, Race.OVER)).isTrue();
+  }
+
+  @Test
   void takeoversCountOnlyWhileFewShardsHaveThem() {
     run(100, new Race(0, true, 23, SHARDS));
     run(100, new Race(0, true, 4, 10));
@@ -105,7 +111,11 @@ class StarvationTest {
       isSlow =
           node.judge(
               new Starvation.Reading(
-                  nowMillis, race, nowMillis / rosterGapMillis, relationCount, isSlow && isGranted));
+                  nowMillis,
+                  race,
+                  nowMillis / rosterGapMillis,
+                  relationCount,
+                  isSlow && isGranted));
       hasAsked |= isSlow;
     }
     return isSlow;

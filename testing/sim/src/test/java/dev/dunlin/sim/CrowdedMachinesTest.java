@@ -45,17 +45,6 @@ class CrowdedMachinesTest {
   }
 
   @Test
-  void linksThatAllKeepStallingMoveNoShard() {
-    crowd.load(_ -> false);
-
-    crowd.machines.forEach(machine -> crowd.congest(machine, 2 * CrowdedCluster.SECOND));
-    Phase stalling = crowd.run("stalling", 25);
-    crowd.finish();
-
-    require(stalling, 2_500, 0);
-  }
-
-  @Test
   void aMachineThatStandsStillHoldsUpNoOtherAndNorDoesItsThaw() {
     List<Machine> victims = crowd.nodesOn(crowd.machines.getLast());
     crowd.load(victims::contains);

@@ -2,7 +2,6 @@ package dev.dunlin.engine.replica.epoch;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.core.Bytes;
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.Section;
@@ -21,6 +20,7 @@ import dev.dunlin.engine.replica.shadow.Lead;
 import dev.dunlin.engine.replica.shadow.ShardReplicas;
 import dev.dunlin.engine.replica.shadow.Spare;
 import dev.dunlin.engine.replica.shadow.Spares;
+import dev.dunlin.engine.waits.Starvation;
 import dev.dunlin.log.Entry;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.log.LogTail;
@@ -69,8 +69,6 @@ public final class Epochs {
   /** A failed replica is replaced after this long, even if results are still late. */
   private static final long HURRY_MILLIS_MAX = 5_000;
 
-  
-
   private final Ring ring;
   private final boolean isActive;
   private final LocalShards localShards;
@@ -93,6 +91,7 @@ public final class Epochs {
   private final Map<ShardId, BarrierSource> sources = new LinkedHashMap<>();
   private final Map<ShardId, Long> storedCuts = new HashMap<>();
   private final List<LogTail> tails = new ArrayList<>();
+  private final LostRounds lostRounds = new LostRounds(this::needs);
   private final NavigableMap<Long, Barrier> earlyBarriers = new TreeMap<>();
   private Gateways gateways = new NoGateways();
   private Closer closer;
@@ -272,8 +271,18 @@ public final class Epochs {
     earlyWrites.clear();
   }
 
+  /** An owner has been told that a part of a round is gone. */
+  public void lost(int route, long epoch) {
+    lostRounds.add(route, epoch, pace.nowMillis());
+  }
+
+  /** Any round has ended. */
+  public void delivered(int route, long epoch) {
+    lostRounds.delivered(route, epoch);
+  }
+
   /** Whether an owner cannot go on without a round. Subscribers can fetch what a feed has lost. */
-  public boolean needs(int route, long epoch) {
+  private boolean needs(int route, long epoch) {
     return switch (route) {
       case Routes.HANDSHAKE -> start == null;
       case Routes.BARRIER -> epoch >= catalogHistory.current();
@@ -290,7 +299,13 @@ public final class Epochs {
     }
     return Optional.of("its log was trimmed before it could read it")
         .filter(_ ->
-            tails.stream().anyMatch(LogTail::isLost) || (replay != null && replay.isStranded()));
+            tails.stream().anyMatch(LogTail::isLost) || (replay != null && replay.isStranded()))
+        .or(() -> lostRounds.whyStranded(spareFinished(), pace.nowMillis()));
+  }
+
+  /** The last epoch that the spares of all its shards have finished, or 0 if one has none. */
+  private long spareFinished() {
+    return localShards.owned().stream().mapToLong(own -> spares.finished(own.id())).min().orElse(0);
   }
 
   /**
@@ -464,8 +479,10 @@ public final class Epochs {
 
   /** How an owner does against its spares. */
   public Starvation.Race race() {
-    return new Starvation.Race(
-        spares.leadMillis(), takeovers.isOftenDeposed(), leadingSpares.size(), shardCount());
+    return lostRounds.callForHandOver(spareFinished(), pace.nowMillis())
+        ? Starvation.Race.OVER
+        : new Starvation.Race(
+            spares.leadMillis(), takeovers.isOftenDeposed(), leadingSpares.size(), shardCount());
   }
 
   /** Another node has closed this epoch. */

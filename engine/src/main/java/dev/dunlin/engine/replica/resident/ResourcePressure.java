@@ -69,6 +69,7 @@ public final class ResourcePressure {
   private boolean areMostShortOfCpu;
   private long recentBytes;
   private long arrearsBytes;
+  private long keptHopBytes;
   private long nextHoldLogMillis = Long.MIN_VALUE;
   private long remedyPendingAt = Long.MIN_VALUE;
   private double inputRows;
@@ -133,6 +134,11 @@ public final class ResourcePressure {
   /** Takes the size of the rows that wait for this owner, and that its spares are done with. */
   public void setArrearsBytes(long bytes) {
     arrearsBytes = bytes;
+  }
+
+  /** Takes the size of the messages that it keeps for runners which may ask. */
+  public void setKeptHopBytes(long bytes) {
+    keptHopBytes = bytes;
   }
 
   public boolean haveMostSpareMemory() {
@@ -298,7 +304,7 @@ public final class ResourcePressure {
   private boolean reviewJointLimit(Memory memory) {
     long waitingBytes = environment.network().waitingBytes();
     memory.of(MemoryUse.RECENT).set(recentBytes);
-    memory.of(MemoryUse.LINKS).set(waitingBytes);
+    memory.of(MemoryUse.LINKS).set(waitingBytes + keptHopBytes);
     memory
         .of(MemoryUse.PINNED_CACHES)
         .set(Math.max(0, localShards.unevictableBytes() - memory.cacheBytesMin()));

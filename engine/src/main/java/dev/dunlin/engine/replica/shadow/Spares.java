@@ -25,8 +25,6 @@ public final class Spares {
   /** A spare repeats its need, so one that is silent for this long is resting or gone. */
   private static final long NEED_MILLIS_MAX = 5_000;
 
-  
-
   /** Several epochs are always on their way, and a few more pass in a tick. */
   private static final int NEAR_EPOCHS = 14;
 
@@ -123,7 +121,9 @@ public final class Spares {
     return needs.keySet().stream()
         .filter(copy -> leads.containsKey(copy.shard()))
         .flatMap(copy -> ifRunning(copy).stream())
-        .mapToLong(ReplicaMessage.Need::aheadMillis).max().orElse(0);
+        .mapToLong(ReplicaMessage.Need::aheadMillis)
+        .max()
+        .orElse(0);
   }
 
   /** Whether the shard's other spare says that it is well ahead of this node's. */
