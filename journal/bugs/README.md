@@ -1250,3 +1250,4 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A test's source had 5,117 of 6,000 rows](test-producer-loses-its-first-batch.md)
 - [A test of sources took a commit marker for a record](test-takes-a-marker-for-a-record.md)
 - [A webhook's test raced a request that was on its way](webhook-test-raced-its-own-request.md)
+- [After a bulk load, the planner's moves run for hours and hold up every build](moves-hold-up-builds.md)

@@ -26,6 +26,13 @@ public final class Driver {
   /** Loading is not timed, so it keeps few enough writes in flight not to be refused much. */
   private static final int LOAD_WRITES_MAX = 24;
 
+  /**
+   * The true size begins at the customer's rate, for this long. The planner places some operators
+   * by the first rows, and the customer's has done that long before the sixth hour. After a bulk
+   * load it would move all stored rows for hours. See journal/bugs/moves-hold-up-builds.md.
+   */
+  private static final Duration GENTLE_START = Duration.ofSeconds(30);
+
   private static final long ORDINALS_FOR_EACH_STEP = 1L << 40;
 
   private final Workload workload;
@@ -72,7 +79,9 @@ public final class Driver {
     long end = rows * (crew.place() + 1) / crew.size();
     int size = rig.batchRowsMax();
     beginStep();
-    long reportAtNanos = System.nanoTime() + REPORT_GAP.toNanos();
+    long startNanos = System.nanoTime();
+    long reportAtNanos = startNanos + REPORT_GAP.toNanos();
+    long sentRows = 0;
     long savedBefore = sender.rowsSaved();
     try (Lookahead<Batch> batches =
         new Lookahead<>(
@@ -84,8 +93,10 @@ public final class Driver {
                         first + number * size,
                         Math.min(end, first + (number + 1) * size)))) {
       while (batches.hasNext() && sender.failure().isEmpty()) {
-        if (sender.writesUnanswered() < LOAD_WRITES_MAX) {
+        if (sender.writesUnanswered() < LOAD_WRITES_MAX
+            && !isAheadOfGentleStart(table, sentRows, System.nanoTime() - startNanos)) {
           sender.send(table, batches.next(), _ -> {});
+          sentRows += size;
         } else {
           Thread.sleep(1);
         }
@@ -126,6 +137,19 @@ public final class Driver {
             workload.scenario() == Scenario.STORM && crew.isFirst() ? storms : null,
             isOver);
     return loop.finish();
+  }
+
+  /** A history of a few writes is sent at once, since moving it takes no time. */
+  private boolean isAheadOfGentleStart(Table table, long sentRows, long nanos) {
+    return workload
+        .scale()
+        .trueSize()
+        .filter(size ->
+            table == Table.PAYMENTS
+                && nanos < GENTLE_START.toNanos()
+                && size.payments() > size.fullRate() * GENTLE_START.toSeconds()
+                && (double) sentRows > (double) (size.fullRate() * nanos) / 1e9)
+        .isPresent();
   }
 
   /** A key has one writer in each step, so its inputs' ordinals rise in the order of sending. */

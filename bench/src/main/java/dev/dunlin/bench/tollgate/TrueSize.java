@@ -43,6 +43,11 @@ public record TrueSize(int shards, double share, boolean isRetentionLate) {
     return Math.max(1, Math.round(exactRate()));
   }
 
+  /** The same with a share of 1. */
+  public long fullRate() {
+    return shards * SHARD_RATE;
+  }
+
   /** The span of the history. */
   public Duration span() {
     return RETENTION.plus(GRACE);
