@@ -11,7 +11,7 @@ The builds were not changed. Up to three clusters shared four cores of a machine
 |---|---|---|
 | [A correlated subquery gets an internal error](bugs/negative-id-breaks-the-catalog.md) | new with the catalog of tries | fixed. An existing test showed it, and no record did |
 | [A fault tells a transaction that its new table was dropped](bugs/fault-calls-a-new-table-dropped.md) | G16 | fixed |
-| [A named write whose search has failed runs anew](bugs/failed-search-runs-anew.md) | G3 | open, and as old as release 0.8 at least |
+| [A named write whose search has failed runs anew](bugs/failed-search-runs-anew.md) | G3 | fixed since, and as old as release 0.8 at least |
 
 Two messages are poor, and were left. A failed `WHERE` of a write shows its row with no column names. A row that has passed its retention before `ADD PRIMARY KEY` is refused under the table's staged name.
 

@@ -101,6 +101,39 @@ class FailedRepeatsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE source SET id = 1 WHERE 8 / (id - 7) = 8                                  | 22012
+          DELETE FROM source WHERE 8 / (id - 7) = 8 RETURNING id, now()                    | 22012
+          INSERT INTO t SELECT 8 / (id - 7) FROM source                                    | 22012
+          INSERT INTO t SELECT 8 / (id - 7) FROM source RETURNING md5(x), random()         | 22012
+          INSERT INTO t SELECT nullif(id, 7) FROM source                                   | 23502
+          INSERT INTO t SELECT (SELECT id FROM source, generate_series(id, 8))             | 21000
+          """)
+  void oneWhoseSearchHasFailedGetsThatErrorThoughTheRowIsCorrected(String write, String state)
+      throws SQLException {
+    assertThat(stateOf(feed, name + write)).isEqualTo(state);
+    run(admin, "UPDATE source SET id = 8");
+
+    try (Connection other = CLUSTER.connect(2, "&user=feed")) {
+      assertThat(stateOf(other, name + write)).isEqualTo(state);
+      assertThat(stateOf(other, name + "DELETE FROM t")).isEqualTo("22023");
+      run(admin, "UPDATE source SET id = 7");
+      assertThat(stateOf(other, name + write)).isEqualTo(state);
+    }
+
+    run(admin, "UPDATE source SET id = 8");
+    assertThat(rows(admin, "TABLE t")).isEmpty();
+    run(feed, name.replace(":1", ":2") + write);
+    assertThat(
+            rows(admin, "TABLE t").size()
+                + rows(admin, "SELECT 1 WHERE 8 NOT IN (TABLE source)").size())
+        .isOne();
+  }
+
   @Test
   void inAReadOnlySession() throws SQLException {
     run(feed, name + "INSERT INTO t VALUES (1)");

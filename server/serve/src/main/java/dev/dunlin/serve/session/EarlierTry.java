@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the first answer of a named write that has run alone, and has failed before any shard could
- * say that it is a repeat. Its error would tell the client that nothing is saved.
+ * say that it is a repeat. Its error would tell the client that nothing is saved. If it is the
+ * first try, and has failed on the rows that it read, its error is kept for the repeats.
  */
 record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean isUnbound) {
   /** Throws the error itself, unless an earlier try was saved. */
@@ -22,9 +23,12 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
     if (!restsOnRead && !isUnbound && !error.state().equals(SqlState.INVALID_PARAMETER)) {
       throw error;
     }
-    long token = ThreadLocalRandom.current().nextLong();
-    Optional<Database.Receipt> receipt =
-        session.waiter().await(session.database().claim(session.principal().scoped(name), token));
+    NamedWrite named = new NamedWrite(writes, name, session.versions().request(), write.table());
+    Optional<Database.Receipt> receipt = claim();
+    if (receipt.isEmpty() && !isUnbound && restsOnRead(error) && !named.registerFailure(error)) {
+      // Another try has come in between.
+      receipt = claim();
+    }
     if (receipt.isEmpty()) {
       throw error;
     }
@@ -32,7 +36,6 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
       // How a request's bytes arrive decides whether it is a transaction.
       return session.deferred().repeatCommitted(name, write);
     }
-    NamedWrite named = new NamedWrite(writes, name, session.versions().request(), write.table());
     if (!named.isDescribedBy(receipt.get().description())) {
       SqlException mismatch = named.mismatch(receipt.get().description());
       throw mismatch.state().equals(SqlState.INVALID_PARAMETER)
@@ -46,6 +49,14 @@ record EarlierTry(Writes writes, WriteId name, Statement.Write write, boolean is
     }
     session.versions().setWriteId(Optional.empty());
     return named.recallInPlaceOf(error, receipt.get().description());
+  }
+
+  private Optional<Database.Receipt> claim() throws IOException {
+    Session session = writes.session();
+    long token = ThreadLocalRandom.current().nextLong();
+    return session
+        .waiter()
+        .await(session.database().claim(session.principal().scoped(name), token));
   }
 
   /** Only a write that reads another relation can lose one of its names, or its grant. */

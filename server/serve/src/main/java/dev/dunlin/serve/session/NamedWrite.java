@@ -50,6 +50,10 @@ final class NamedWrite {
   private static final int LISTED_KEYS_MAX = 1000;
 
   private static final int BINDING_START = Fingerprint.BYTES + Integer.BYTES;
+
+  /** In place of a refusal's line: the whole write has failed in its search. */
+  private static final long SEARCH = -1;
+
   private static final LongColumn NO_ORDER = new LongColumn(new long[0]);
 
   /**
@@ -58,7 +62,8 @@ final class NamedWrite {
    * @param request the fingerprint of what the client sent. From format 7 on, the number of its
    *     table follows, and from format 8 on its {@link FirstBinding}
    * @param rowsHash stands for the rows that were made from it, as far as a repeat needs the same
-   * @param refusals the lines that were left out as bad
+   * @param refusals the lines that were left out as bad, or from format 9 on the error of its
+   *     search
    * @param secret what keys from {@code gen_random_uuid()} follow from. Format 5 had none
    * @param order the hashes of its rows' keys, if it returns rows and a repeat may have others, or
    *     if it {@code isListed}
@@ -109,6 +114,13 @@ final class NamedWrite {
     Try with(NewIdentities taken) {
       return new Try(
           request, rowsHash, refusals, secret, order, taken, isListed, signature, values);
+    }
+
+    /** Throws the error of a try that has failed in its search. No repeat may then send rows. */
+    void checkHasNotFailed() {
+      if (!refusals.isEmpty() && refusals.getFirst().line() == SEARCH) {
+        throw refusals.getFirst().error();
+      }
     }
 
     /** With no secret, they are left to follow from the name, as they did at that try. */
@@ -373,7 +385,9 @@ final class NamedWrite {
       }
       checkIsDescribedBy(first.description());
       session.versions().noteRegistration(Versions.Registration.REPEAT);
-      return Try.decode(first.description());
+      Try found = Try.decode(first.description());
+      found.checkHasNotFailed();
+      return found;
     }
     return register(own.apply(taken));
   }
@@ -408,6 +422,7 @@ final class NamedWrite {
   }
 
   private Database.Saved recallInPlaceOf(SqlException error, Try first) {
+    first.checkHasNotFailed();
     try {
       return recall(first);
     } catch (SqlException unsaved) {
@@ -538,6 +553,17 @@ final class NamedWrite {
     checkHasSearched(register(new Try(request, 0, List.of())));
   }
 
+  /**
+   * Makes the error of a search the answer of all repeats, and says whether it is. Every try
+   * registers before it sends a row, so if this one comes first, none is ever saved.
+   */
+  boolean registerFailure(SqlException error) {
+    Try own =
+        new Try(request, 0, shortened(List.of(new RowLoader.Refusal(SEARCH, error))))
+            .with(session.versions().signature(), Optional.empty());
+    return register(session, id, own).equals(own.encode());
+  }
+
   /** A try that listed its keys has reached only their shards. The others would apply a search. */
   private static void checkHasSearched(Try first) {
     if (first.rowsHash() != 0) {
@@ -594,6 +620,7 @@ final class NamedWrite {
     session
         .versions()
         .noteRegistration(isRepeat ? Versions.Registration.REPEAT : Versions.Registration.FIRST);
+    first.checkHasNotFailed();
     Optional<SessionValues> others =
         values.flatMap(taken -> first.values().filter(logged -> !logged.agreeWith(taken)));
     if (others.isPresent()) {
