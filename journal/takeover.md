@@ -110,6 +110,7 @@ A mean fails because a shard that often closes first has many waits of 0. The pr
 ## Checks
 
 `testing/models/takeover_check.py` has four cases with takeovers, with up to 1.6 million states, and none loses a record.
+Six more, with up to 213,000 states, let any keeper count a quorum as a spare does, from acknowledgments that may come at any later time. None reads a record that is later replaced. A spare does if it counts those of an earlier ballot, if it skips the check of the record's stamp, or if it takes the leader to have synced what it has sent.
 `CrashTest` lets random replicas take over at random moments, among crashes, bad disks and changing rosters. 600 seeds passed. These shortcuts were put into its code:
 
 | shortcut | seeds that failed, of 30 |

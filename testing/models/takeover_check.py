@@ -18,12 +18,15 @@ Any round may begin at any moment, with no roster and no timing assumption:
  4. It adopts the most recent log, and appends an opening record. It commits nothing before that.
  5. It trims only committed records. A keeper that does not reach the new base starts from there.
  6. Former keepers are let go once a later term is known to have opened.
+ 7. In a wide term, a spare needs no word from the leader. It reads up to a record of the ballot that
+    it follows once w keepers, itself among them, have acknowledged that index in that ballot.
 
 Faults. Any keeper may restart, and up to `bad` come back with an empty disk or an earlier one.
 A roster may replace a keeper by a blank newcomer, while the old one runs on and hears nothing.
 Messages are late, lost or reordered: each answer, and the sync of each record, is a step of its own.
+Any keeper may be a spare, and an acknowledgment may reach it at any later time, even after a restart.
 
-Checked: of any two logs that are ever committed or trimmed away, one is a prefix of the other.
+Checked: of any two logs that are ever committed, trimmed away or read, one is a prefix of the other.
 That is both "nothing saved is lost" and "a version has one meaning". A record is named by its
 ballot and its index. The model leaves out damaged blocks, and takes Paxos for rosters as right.
 The code also requires some replica's sync and a spread over machines, which only rule commits out.
@@ -62,6 +65,9 @@ class Shortcut(enum.Enum):
     EARLY_TRIM = "records are trimmed before they commit"
     EARLY_LETTING_GO = "formers and wide terms are forgotten before a later term has opened"
     WITNESSES_VOUCH = "witnesses vouch for narrow terms"
+    TALLY_OF_ANY_BALLOT = "a spare counts the acknowledgments of earlier ballots too"
+    TALLY_OF_OLD_RECORDS = "a spare reads an older ballot's record once a quorum has it"
+    TALLY_WITH_LEADER = "a spare takes the leader to have synced what it has sent"
 
 
 @dataclass(frozen=True)
@@ -77,6 +83,7 @@ class Case:
     restarts: int = 0
     bad: int = 2
     replaces: int = 0
+    has_spares: bool = False
     shortcut: Shortcut = Shortcut.NONE
     is_quick: bool = True
 
@@ -91,6 +98,7 @@ class Keeper(NamedTuple):
     log: Log = ()  # It includes the records that have been trimmed.
     base: int = 0
     has_lost: bool = False
+    acknowledged: tuple[int, ...] = ()  # The furthest index in each ballot. Empty if there are no spares.
 
 
 class Asking(NamedTuple):
@@ -137,6 +145,10 @@ class State(NamedTuple):
 
 
 Move = tuple[str, State]
+
+
+def blank(case: Case, is_replica: bool) -> Keeper:
+    return Keeper(is_replica, acknowledged=(0,) * len(case.terms) if case.has_spares else ())
 
 
 def recency(log: Log) -> tuple[int, int]:
@@ -304,12 +316,47 @@ def fault_moves(case: Case, state: State, distinct: list[int]) -> Iterator[Move]
             text = f"a keeper with {keeper.log} restarts with {log}"
             yield text, state.with_keeper(at, fresh)._replace(restarts=state.restarts + 1)
         if has_next_term and len(state.keepers) < case.n + case.replaces and keeper.last_term == FOREVER:
-            newcomer = Keeper(keeper.is_replica, state.term + 1, is_veteran=case.shortcut is Shortcut.NEWCOMERS_COUNT)
+            newcomer = blank(case, keeper.is_replica)._replace(
+                first_term=state.term + 1, is_veteran=case.shortcut is Shortcut.NEWCOMERS_COUNT
+            )
             text = f"the next term replaces a keeper with {keeper.log}"
             yield text, state.with_keeper(at, keeper._replace(last_term=state.term), newcomer)
 
 
+def acknowledging(case: Case, state: State, keeper: Keeper) -> Keeper:
+    """A keeper acknowledges all that it shares with the leader whom it follows, whoever made those records."""
+    number = keeper.promised
+    if number == NONE or case.terms[number] > keeper.last_term:
+        return keeper
+    leading = state.ballots[number]
+    index = shared(keeper.log, leading.log) if isinstance(leading, Leading) else 0
+    return keeper._replace(acknowledged=(*keeper.acknowledged[:number], index, *keeper.acknowledged[number + 1 :]))
+
+
+def spare_moves(case: Case, state: State) -> Iterator[Move]:
+    needed = case.w - (case.shortcut is Shortcut.TALLY_WITH_LEADER)
+    for spare in dict.fromkeys(state.keepers):
+        number = spare.promised
+        if number == NONE or case.terms[number] in case.narrow:
+            continue
+        first = 0 if case.shortcut is Shortcut.TALLY_OF_ANY_BALLOT else number
+        tally = sorted(max(one.acknowledged[first : number + 1]) for one in state.keepers)
+        for index in range(min(tally[-needed], spare.acknowledged[number])):
+            if spare.log[index] == number or case.shortcut is Shortcut.TALLY_OF_OLD_RECORDS:
+                log = spare.log[: index + 1]
+                yield f"a spare that follows {number} reads {log}", state.saving(log)
+
+
 def moves(case: Case, state: State) -> Iterator[Move]:
+    if not case.has_spares:
+        yield from log_moves(case, state)
+        return
+    for text, after in log_moves(case, state):
+        yield text, after._replace(keepers=tuple(sorted(acknowledging(case, after, one) for one in after.keepers)))
+    yield from spare_moves(case, state)
+
+
+def log_moves(case: Case, state: State) -> Iterator[Move]:
     distinct = [at for at, one in enumerate(state.keepers) if at == 0 or one != state.keepers[at - 1]]
     for number, ballot in enumerate(state.ballots):
         if case.terms[number] > state.term:
@@ -324,7 +371,7 @@ def moves(case: Case, state: State) -> Iterator[Move]:
 def search(case: Case) -> tuple[int, set[Log], list[str]]:
     """The number of states, the logs that can be saved, and a shortest way to a violation."""
     replicas = REPLICAS if case.narrow else 0
-    founders = sorted(Keeper(at < replicas, is_veteran=True, promised=0) for at in range(case.n))
+    founders = sorted(blank(case, at < replicas)._replace(is_veteran=True, promised=0) for at in range(case.n))
     # Ballot 0 is the sitting leader's, which needs no answers.
     ballots: tuple[Asking | Leading, ...] = (Leading((0,), (0,)), *[Asking()] * (len(case.terms) - 1))
     first = State(tuple(founders), ballots, (Term(case.n, replicas, veterans_needed(case, 0)),))
@@ -365,6 +412,12 @@ CASES = [
     Case("4-of-7-takeover-then-term", True, n=7, w=4, terms=(0, 0, 1), restarts=2, is_quick=False),
     Case("4-of-7-replaced", True, n=7, w=4, restarts=2, replaces=2, is_quick=False),
     Case("5-of-9", True, n=9, w=5, restarts=2),
+    Case("spares-3-of-5", True, terms=(0, 0), appends=1, trims=True, has_spares=True, is_quick=False),
+    Case("spares-3-of-4-takeovers", True, n=4, terms=(0, 0, 0), has_spares=True),
+    Case("spares-3-of-5-replaced", True, restarts=2, replaces=1, has_spares=True),
+    Case("spares-2-of-3-four-ballots", True, n=3, w=2, terms=(0, 0, 0, 0), has_spares=True, is_quick=False),
+    Case("spares-4-of-7", True, n=7, w=4, terms=(0, 0), appends=1, has_spares=True),
+    Case("spares-takeover-then-term", True, n=4, terms=(0, 0, 1), restarts=2, has_spares=True, is_quick=False),
     Case("third-bad-disk", False, restarts=3, bad=3),
     Case("plain-majority", False, restarts=1, bad=1, shortcut=Shortcut.RESTARTED_COUNT),
     Case("one-complete-replica", False, shortcut=Shortcut.ONE_VETERAN),
@@ -391,6 +444,11 @@ CASES = [
     Case("early-letting-go", False, replaces=3, shortcut=Shortcut.EARLY_LETTING_GO),
     Case("narrow-at-once", False, narrow=(1,), shortcut=Shortcut.EARLY_LETTING_GO),
     Case("witnesses-vouch", False, n=7, w=4, narrow=(0,), shortcut=Shortcut.WITNESSES_VOUCH),
+    Case("stale-tally", False, n=3, w=2, terms=(0, 0, 0), has_spares=True, shortcut=Shortcut.TALLY_OF_ANY_BALLOT),
+    Case(
+        "unstamped-tally", False, n=3, w=2, terms=(0, 0, 0, 0), has_spares=True, shortcut=Shortcut.TALLY_OF_OLD_RECORDS
+    ),
+    Case("leader-in-tally", False, n=7, w=4, terms=(0, 0), has_spares=True, shortcut=Shortcut.TALLY_WITH_LEADER),
 ]
 
 
