@@ -9,13 +9,14 @@ G3 promises the first answer, and a write that fails in its `SET` or on a constr
 
 **Fix.** Every try registers its name on one shard before it sends a row, and the first registration wins. A try whose search fails now registers too, with its error, and any later try finds that and throws it.
 If another try has registered in between, the failed one asks the shards for that one's answer, as a failed repeat always did. That also closes a race: a slow first try could be saved after its repeat had been told of the error.
+The new test found the same gap for a `NOT NULL` or a `CHECK` on the rows that an `INSERT`'s query gives: the gateway refused those after the registration, and asked no shard. They are now checked before it too.
 
 | other options | |
 |---|---|
 | Log a refusal on every shard, as a failed trial does | It costs a record on each shard, and the registration has the same effect with one |
 | Weaken G3 | A client that gets such an error may go on under a new key, and a late copy of its first request would then count too |
 
-**Cost.** Such an error waits for one more sync. A corrected statement under the same key now gets `22023`, as the guide has always said.
+**Cost.** Such an error waits for one more sync, and a named `INSERT` of a query checks its cells twice. A corrected statement under the same key now gets `22023`, as the guide has always said.
 
 **What is left.** An `UPDATE` or `DELETE` that is too large for one read registers before it reads its pages. By reading, a failure there makes the shards refuse all repeats, though perhaps with another error. That was not tested.
 

@@ -24,6 +24,13 @@ public final class CheckedWrites {
     return stored.withRows(stored.rows().gather(rows, 0, rows.length));
   }
 
+  /** Throws if the gateway would refuse a cell of this named write, and ask no shard. */
+  public static void checkCells(Relation.Table table, Mutation mutation, WriteId id) {
+    var _ =
+        SplitWrite.checkCells(
+            StoredWrites.of(new Database.Write(Optional.of(id), table, mutation, false), id));
+  }
+
   /** The hashes by which its returned rows are put in order. */
   public static LongColumn keyHashes(Relation.Table table, Mutation mutation, WriteId id) {
     return SplitWrite.hashesOf(

@@ -78,7 +78,7 @@ record SplitWrite(
   }
 
   /** Time depends on the node, so a named write that takes too long here may have been saved. */
-  private static Optional<SqlException> checkCells(Database.Write write) {
+  static Optional<SqlException> checkCells(Database.Write write) {
     Mutation mutation = write.mutation();
     Batch rows =
         mutation instanceof Mutation.CompareAndSet change ? change.puts() : mutation.rows();

@@ -109,12 +109,15 @@ class FailedRepeatsTest {
           UPDATE source SET id = 1 WHERE 8 / (id - 7) = 8                                  | 22012
           DELETE FROM source WHERE 8 / (id - 7) = 8 RETURNING id, now()                    | 22012
           INSERT INTO t SELECT 8 / (id - 7) FROM source                                    | 22012
-          INSERT INTO t SELECT 8 / (id - 7) FROM source RETURNING md5(x), random()         | 22012
+          INSERT INTO t SELECT 8 / (id - 7) FROM source RETURNING md5(x), now()            | 22012
           INSERT INTO t SELECT nullif(id, 7) FROM source                                   | 23502
+          INSERT INTO t SELECT 1, id FROM source                                           | 23514
           INSERT INTO t SELECT (SELECT id FROM source, generate_series(id, 8))             | 21000
           """)
   void oneWhoseSearchHasFailedGetsThatErrorThoughTheRowIsCorrected(String write, String state)
       throws SQLException {
+    run(admin, "DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY, x TEXT CHECK (x <> '7'))");
+    run(admin, "GRANT ALL ON t TO feed");
     assertThat(stateOf(feed, name + write)).isEqualTo(state);
     run(admin, "UPDATE source SET id = 8");
 

@@ -270,6 +270,7 @@ final class NamedWrite {
                 if (searched.isEmpty()) {
                   return withKeysListed(own, mutation);
                 }
+                checkFoundCells(own.withNewKeys(mutation, table));
                 return keepsOrder ? own.withOrder(orderOf(own, mutation), false) : own;
               });
       if (first.rowsHash() != rowsHash) {
@@ -350,6 +351,17 @@ final class NamedWrite {
       // The write meets the error of its rows again, once it knows whether it is a repeat.
       return own;
     }
+  }
+
+  /** A repeat may find other cells, so their error must come while it can still be registered. */
+  private void checkFoundCells(Mutation mutation) {
+    WriteId scoped = session.principal().scoped(id);
+    SessionMeter.running(
+        session,
+        () -> {
+          CheckedWrites.checkCells(table, mutation, scoped);
+          return true;
+        });
   }
 
   /** Whether the gateway has refused the rows by today's table, and so has asked no shard. */
