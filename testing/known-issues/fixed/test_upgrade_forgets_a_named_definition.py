@@ -31,7 +31,8 @@ def repeat_across_a_stop(cluster, first_launcher):
 
     cluster.launcher = launcher
     cluster.start(0, 1, 2)
-    answers = [cluster.insist(text) for text in (REPLACE, CREATE)]
+    # These wait for several builds of 200 steps each, whose speed is not what this tests.
+    answers = [cluster.insist(text, seconds=480) for text in (REPLACE, CREATE)]
     time.sleep(2)
     assert until(lambda: cluster.must(BUILDING) == [(0,)], 90)
     # Rebuilds make query versions too, so only those with the new text count.
