@@ -1251,3 +1251,4 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A test of sources took a commit marker for a record](test-takes-a-marker-for-a-record.md)
 - [A webhook's test raced a request that was on its way](webhook-test-raced-its-own-request.md)
 - [After a bulk load, the planner's moves run for hours and hold up every build](moves-hold-up-builds.md)
+- [A spare that had just returned began a routing term when it inherited its shard](returned-spare-has-not-heard-of-the-term.md)

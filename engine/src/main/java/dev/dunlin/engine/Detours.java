@@ -9,7 +9,10 @@ import dev.dunlin.engine.machine.protocol.Command;
 import dev.dunlin.engine.machine.protocol.Message;
 import dev.dunlin.engine.machine.protocol.Question;
 import dev.dunlin.engine.replica.epoch.Closer;
+import dev.dunlin.engine.replica.resident.LocalShard;
+import dev.dunlin.engine.replica.resident.LocalShards;
 import dev.dunlin.engine.replica.shadow.Peers;
+import dev.dunlin.engine.replica.shadow.Spares;
 import dev.dunlin.log.InputLog;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Runners;
@@ -19,6 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -31,6 +35,9 @@ import java.util.function.Function;
  * second copy of the request goes directly to the log's leader, and the reply directly back. None
  * of these changes a row, and each copy gets the same answer, since a question names its version.
  * So both may land in any order. The first copy keeps its way, so nothing is lost with a detour.
+ *
+ * <p>An owner whose workers lag still leads its log. It passes such a question on to a spare that
+ * is ahead.
  */
 final class Detours {
   /** An owner may have stalled this long before a barrier says so. */
@@ -41,7 +48,12 @@ final class Detours {
 
   private final Loop clock;
   private final Peers peers;
+  private final Spares spares;
   private final Deque<Sent> recent = new ArrayDeque<>();
+
+  /** The questions for versions that its own shards have yet to finish. */
+  private final Deque<Message.AskOne> unripe = new ArrayDeque<>();
+
   private Seat seat;
   private Grid grid;
   private Set<NodeId> leadingSpares = Set.of();
@@ -49,7 +61,8 @@ final class Detours {
   /** For each stalled owner, the spare that leads in its place. */
   private Map<NodeId, NodeId> standIns = Map.of();
 
-  Detours(Seat seat, Grid grid, Loop clock, Peers peers) {
+  Detours(Seat seat, Grid grid, Spares spares, Loop clock, Peers peers) {
+    this.spares = spares;
     this.seat = seat;
     this.grid = grid;
     this.clock = clock;
@@ -61,6 +74,7 @@ final class Detours {
     seat = next;
     grid = nextGrid;
     recent.clear();
+    unripe.clear();
     leadingSpares = Set.of();
     standIns = Map.of();
   }
@@ -72,20 +86,52 @@ final class Detours {
     }
     if (request instanceof Message.Append append && Command.isRegister(append.command().array())) {
       note(List.of(append.shard()), _ -> append);
-    } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask)
+    } else {
+      repeatable(request)
+          .ifPresent(ask ->
+              note(
+                  request instanceof Message.AskOne one
+                      ? List.of(one.shard())
+                      : seat.roster.shards().stream().map(Shard::id).toList(),
+                  shard -> new Message.AskOne(shard, ask)));
+    }
+  }
+
+  /** Takes a request that has come for an owned shard. A spare may have its version sooner. */
+  void received(Message request, LocalShard owned) {
+    repeatable(request)
+        .filter(ask -> seat.roster.hasGuests() && ask.version() > owned.finished())
+        .ifPresent(ask -> unripe.add(new Message.AskOne(owned.id(), ask)));
+  }
+
+  /** Call in each turn. */
+  void passOnToSpares(LocalShards localShards) {
+    unripe.removeIf(question -> {
+      long finished = localShards.localShard(question.shard()).finished();
+      if (question.ask().version() <= finished) {
+        return true;
+      }
+      Optional<NodeId> ahead = spares.quickestAfter(question.shard(), finished);
+      ahead.ifPresent(spare -> send(spare, question));
+      return ahead.isPresent();
+    });
+  }
+
+  /** The request's question, in a form that any runner answers alike. */
+  private static Optional<Message.Ask> repeatable(Message request) {
+    if (request instanceof Message.AskOne(ShardId _, Message.Ask ask)
         && ask.question() instanceof Question.Rows rows) {
       // Two runners may cut an answer into different parts.
       Question whole = new Question.Rows(rows.fragments());
-      note(
-          List.of(shard),
-          _ ->
-              new Message.AskOne(
-                  shard, new Message.Ask(ask.gateway(), ask.ticket(), ask.version(), whole)));
-    } else if (request instanceof Message.Ask ask && ask.question() instanceof Question.History) {
-      note(
-          seat.roster.shards().stream().map(Shard::id).toList(),
-          shard -> new Message.AskOne(shard, ask));
+      return Optional.of(new Message.Ask(ask.gateway(), ask.ticket(), ask.version(), whole));
     }
+    return request instanceof Message.Ask ask && ask.question() instanceof Question.History
+        ? Optional.of(ask)
+        : Optional.empty();
+  }
+
+  private void send(NodeId runner, Message copy) {
+    peers.send(runner, Seat.sealFor(runner, copy, seat.roster.requests()));
   }
 
   private void note(List<ShardId> shards, Function<ShardId, Message> copyFor) {
@@ -127,9 +173,7 @@ final class Detours {
           && (stalled.containsKey(owner)
               || passesAny(seat.self, owner, stalled)
               || passesAny(owner, seat.self, stalled))) {
-        NodeId leader = standIns.getOrDefault(owner, owner);
-        peers.send(
-            leader, Seat.sealFor(leader, sent.copyFor().apply(shard), seat.roster.requests()));
+        send(standIns.getOrDefault(owner, owner), sent.copyFor().apply(shard));
       }
     }
   }
@@ -155,7 +199,6 @@ final class Detours {
         && log.leads(shard)) {
       closer.append(shard, command.array(), () -> !log.leads(shard));
     } else if (request instanceof Message.AskOne(ShardId shard, Message.Ask ask)
-        && log.leads(shard)
         && parts.replicas().isSpareRunning()
         && parts.localShards().running().getFirst().id().equals(shard)) {
       parts

@@ -92,7 +92,7 @@ final class OwnerRuntime implements Cluster {
     resourcePressure = parts.resourcePressure();
     majority = parts.majority();
     grid = new Grid(seat.roster);
-    detours = new Detours(seat, grid, environment.eventLoop(), peers);
+    detours = new Detours(seat, grid, parts.replicas().spares(), environment.eventLoop(), peers);
     departures = new Departures(seat.roster);
     openEpochs =
         new OpenEpochs(
@@ -120,6 +120,7 @@ final class OwnerRuntime implements Cluster {
             gateway,
             host,
             departures,
+            detours,
             this,
             run);
     ownsFirstShard = seat.roster.shards().getFirst().owner().equals(seat.self);
@@ -417,6 +418,7 @@ final class OwnerRuntime implements Cluster {
       gateway.inquiryAnswered();
     }
     detours.follow(epochs.leadingSpares());
+    detours.passOnToSpares(localShards);
     requests.advance();
     boolean isLive = false;
     if (epochs.mayServe() && settleLevel() && settleNumbering()) {

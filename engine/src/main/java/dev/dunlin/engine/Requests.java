@@ -50,6 +50,7 @@ final class Requests {
   private final Gateway.Events gateway;
   private final Host host;
   private final Departures departures;
+  private final Detours detours;
   private final Cluster cluster;
   private final LocalShards.Listener run;
 
@@ -68,8 +69,10 @@ final class Requests {
       Gateway.Events gateway,
       Host host,
       Departures departures,
+      Detours detours,
       Cluster cluster,
       LocalShards.Listener run) {
+    this.detours = detours;
     this.cluster = cluster;
     this.departures = departures;
     this.host = host;
@@ -209,6 +212,7 @@ final class Requests {
         Allowance allowance = newAllowance(environment);
         for (LocalShard localShard : localShards.owned()) {
           ShardId shard = localShard.id();
+          detours.received(ask, localShard);
           when(
               isVoid,
               () ->
@@ -217,15 +221,17 @@ final class Requests {
               () -> ask(shard, ask, allowance));
         }
       }
-      case Message.AskOne one ->
-          when(
-              isVoid,
-              () -> epochs.canAnswer(one.shard()),
-              () ->
-                  localShards
-                      .worker(one.shard())
-                      .reads()
-                      .lookUp(one.ask(), newAllowance(environment)));
+      case Message.AskOne one -> {
+        detours.received(one, localShards.localShard(one.shard()));
+        when(
+            isVoid,
+            () -> epochs.canAnswer(one.shard()),
+            () ->
+                localShards
+                    .worker(one.shard())
+                    .reads()
+                    .lookUp(one.ask(), newAllowance(environment)));
+      }
       case Message.Reply reply -> gateway.reply(reply);
     }
   }

@@ -396,10 +396,7 @@ final class TermRuntime implements LocalShards.Listener {
 
   /** A spare that lags runs epochs that no owner sends again. Their rounds would never end. */
   private static boolean isSentByOwners(Spare own, int route, long epoch) {
-    return own.lead()
-        .filter(lead ->
-            epoch >= lead.firstLive() || (Routes.isForShards(route) && epoch > lead.resentAfter()))
-        .isPresent();
+    return own.lead().filter(lead -> lead.start().hasRound(route, epoch)).isPresent();
   }
 
   private void deliverToShards(int route, long epoch, List<List<Section>> byShard) {

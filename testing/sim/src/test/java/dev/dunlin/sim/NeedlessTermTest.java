@@ -75,6 +75,19 @@ class NeedlessTermTest {
   }
 
   @Test
+  void aRoutingTermWaitsForNoOwnerThatLagsBehindItsSpares() {
+    runner(2, 0).stallWorkers(6 * SECOND);
+    console.scheduler.runFor(SECOND);
+    long sinceMicros = console.scheduler.nowMicros();
+    beginRoutingTerm();
+    console.scheduler.runFor(2 * SECOND);
+
+    bystander.stopWriting();
+    console.awaitUntil(bystander::hasAllResults);
+    assertThat(bystander.waitsSince(sinceMicros).longestMillis()).isLessThan(1_000);
+  }
+
+  @Test
   void aSlowOwnerHandsOverOnlyOnceAnotherHasReplayed() {
     NodeProcess slow = runner(2, 0);
     slow.machine().setSpeed(Speed.USUAL.withRowNanos(4_000_000));

@@ -102,6 +102,20 @@ class PromotionsTest {
   }
 
   @Test
+  void anHeirThatHasReturnedWhileItsOwnerFinishedNothingNeedsNoTerm() {
+    console.scheduler.runFor(3 * SECOND);
+    kill(third);
+    owner.stallWorkers(7 * SECOND);
+    console.scheduler.runFor(SECOND);
+    third.machine().setLoad(0.8);
+    cluster.start(third.machine());
+    console.awaitUntil(cluster::isHealthy);
+
+    kill(owner, standby);
+    console.awaitUntil(() -> !third.machine().process().orElseThrow().progress().isEmpty());
+  }
+
+  @Test
   void aSpareThatReturnsRacesAnOwnerWhoseReplayIsStuck() {
     console.scheduler.runFor(3 * SECOND);
     console.rest(List.of(standby, third));

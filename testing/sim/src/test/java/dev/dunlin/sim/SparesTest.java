@@ -3,8 +3,10 @@ package dev.dunlin.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.dunlin.engine.Settings;
+import dev.dunlin.engine.api.Database;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
+import dev.dunlin.plan.Relation;
 import dev.dunlin.sim.check.CutAudit;
 import dev.dunlin.sim.client.Bystander;
 import dev.dunlin.sim.world.Cluster;
@@ -12,6 +14,7 @@ import dev.dunlin.sim.world.Machine;
 import dev.dunlin.sim.world.NodeProcess;
 import dev.dunlin.sim.world.Speed;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -281,6 +284,24 @@ class SparesTest {
         .filteredOn(line -> line.contains(" ms on the route "))
         .isNotEmpty()
         .allMatch(line -> line.contains("for " + owner.machine().address() + ","));
+  }
+
+  @Test
+  void missedChangesAndLookupsWaitForNoOwnerWhoseWorkersLag() {
+    Database database = home.database();
+    owner.stallWorkers(5 * SECOND);
+    console.scheduler.runFor(SECOND);
+    long sinceMicros = console.scheduler.nowMicros();
+
+    Relation view = database.catalog().find("probe_counts").orElseThrow();
+    OptionalLong after = OptionalLong.of(database.status().version() - 5);
+    assertThat(console.await(database.subscribe(view, after, false, 0).next()).rows().size())
+        .isPositive();
+    for (int id = 0; id < 12; id++) {
+      assertThat(console.countRows(database, "SELECT shop FROM probes WHERE id = " + id)).isOne();
+    }
+
+    assertThat(console.scheduler.nowMicros() - sinceMicros).isLessThan(3 * SECOND / 2);
   }
 
   @Test

@@ -49,6 +49,10 @@ public final class Routes {
     return route < switchRound(SWITCH_ROUNDS_MAX);
   }
 
+  public static boolean isFeed(int route) {
+    return route > WRITE_OUTCOMES && route < HANDSHAKE;
+  }
+
   /** A name for people. */
   public static String label(int route) {
     return switch (route) {

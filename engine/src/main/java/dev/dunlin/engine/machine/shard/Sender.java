@@ -1,5 +1,7 @@
 package dev.dunlin.engine.machine.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.dunlin.core.Section;
 import dev.dunlin.core.ShardId;
 import java.util.ArrayList;
@@ -53,6 +55,13 @@ final class Sender {
   void resend(Connection next) {
     feeds.forEach(feed -> send(next, feed));
     resend(next, sent.after(next.needs.noneNeedThrough()).iterator());
+  }
+
+  /** Sends all that it keeps of later epochs once more, over the same connection. */
+  void repeatAfter(long epoch) {
+    Connection to = requireNonNull(connection);
+    feeds.forEach(feed -> send(to, feed));
+    resend(to, sent.after(Math.max(epoch, sent.forgottenThrough())).iterator());
   }
 
   /** Sends to the other shards, and keeps it for those that may replay. */

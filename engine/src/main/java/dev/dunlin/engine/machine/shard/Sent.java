@@ -100,6 +100,10 @@ final class Sent {
     }
   }
 
+  long forgottenThrough() {
+    return forgottenThrough;
+  }
+
   /** The exchange messages of all later epochs, in the order in which they were sent. */
   List<ExchangeMessage> after(long epoch) {
     check(

@@ -304,6 +304,11 @@ public final class ShardWorker {
     connect(new Connection(exchangeSender, ring, neededAfter, cut + 1), firstLive, true);
   }
 
+  /** A copy sends its feeds again, and its rows of all later epochs. */
+  public void repeatAfter(long epoch) {
+    turns.submit(() -> sender.repeatAfter(epoch));
+  }
+
   private void connect(Connection next, long firstLive, boolean isCopy) {
     sender.announce(next);
     turns.submit(() -> {

@@ -206,7 +206,7 @@ public final class Epochs {
     isPromoted = true;
     timeline = timeline.restart(rosterNumber);
     Lead lead = inheritance.lead();
-    spares.resumed(copy, lead.resentAfter(), lead.firstLive(), catalogHistory.current());
+    spares.resumed(copy, lead.start(), catalogHistory.current());
     // Until the term's first checkpoint some shard may be replaying, and lack the last owner's
     // rows.
     long cut = Math.max(keptAfter, copy.loadTarget());
@@ -254,7 +254,7 @@ public final class Epochs {
     }
     beginsAfter.accept(cut);
     finishedBefore = Math.max(cut, lead.finished());
-    spares.resumed(own, lead.resentAfter(), lead.firstLive(), log.openEpoch(own.id()));
+    spares.resumed(own, lead.start(), log.openEpoch(own.id()));
     replay =
         new LogApplier(
             ring,
@@ -477,12 +477,19 @@ public final class Epochs {
     safeCutWanted = Math.max(safeCutWanted, epochMin);
   }
 
-  /** How an owner does against its spares. */
+  /**
+   * How an owner does against its spares. While all work off a backlog, runners drift apart by
+   * chance, and a move would only take one away. So a lead counts beyond the quickest one's own
+   * lag.
+   */
   public Starvation.Race race() {
     return lostRounds.callForHandOver(spareFinished(), pace.nowMillis())
         ? Starvation.Race.OVER
         : new Starvation.Race(
-            spares.leadMillis(), takeovers.isOftenDeposed(), leadingSpares.size(), shardCount());
+            spares.leadMillis() - pace.overdueMillis(),
+            takeovers.isOftenDeposed(),
+            leadingSpares.size(),
+            shardCount());
   }
 
   /** Another node has closed this epoch. */
@@ -651,9 +658,8 @@ public final class Epochs {
     replay =
         new LogApplier(ring, localShards, log, resourcePressure, pace, handshake::openEpoch, found);
     for (LocalShard localShard : localShards.owned()) {
-      long resentAfter =
-          found.neededAfter().values()[ring.indexOf(ring.shard(localShard.id()).first())];
-      spares.resumed(localShard, resentAfter, found.firstLive(), found.firstLive());
+      int index = ring.indexOf(ring.shard(localShard.id()).first());
+      spares.resumed(localShard, found.startOf(index), found.firstLive());
     }
     begin(found);
     if (isActive) {

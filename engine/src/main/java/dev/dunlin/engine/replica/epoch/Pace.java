@@ -155,6 +155,11 @@ public final class Pace {
     return unfinished.isEmpty() ? 0 : clock.nowMillis() - unfinished.getFirst().atMillis();
   }
 
+  /** By how much that is more than is usual. */
+  long overdueMillis() {
+    return Math.max(0, unfinishedMillis() - promptMillis);
+  }
+
   /** Whether epochs finish in good time. In an overload they grow longer, so few are unfinished. */
   boolean isPrompt() {
     return clock.nowMillis() >= waryUntilMillis;

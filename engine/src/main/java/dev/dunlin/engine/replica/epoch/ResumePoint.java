@@ -5,6 +5,7 @@ import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Section;
 import dev.dunlin.core.Type;
+import dev.dunlin.engine.replica.shadow.Lead;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -49,6 +50,13 @@ record ResumePoint(
 
   /** A node may still lack the feeds of so many epochs that every running shard has finished. */
   private static final long FEED_LAG_EPOCHS = 2;
+
+  /** What the spares of the shard at a ring index must know. */
+  Lead.Start startOf(int ringIndex) {
+    long[] needs = neededAfter.values();
+    return new Lead.Start(
+        needs[ringIndex], Arrays.stream(needs).min().orElseThrow(), firstLive, firstFed);
+  }
 
   private static long firstFed(long[] neededAfter, long safeCut, long firstLive) {
     long finished =

@@ -74,7 +74,9 @@ sealed interface ReplicaMessage
           out.writeByte(2)
               .writeLong(lead.routing())
               .writeLong(lead.resentAfter())
+              .writeLong(lead.start().noneNeedThrough())
               .writeLong(lead.firstLive())
+              .writeLong(lead.start().firstFed())
               .writeLong(lead.finished())
               .writeLong(lead.diskBytesMax())
               .writeLong(lead.storedCut())
@@ -108,8 +110,7 @@ sealed interface ReplicaMessage
           new Lead(
               shard,
               in.readLong(),
-              in.readLong(),
-              in.readLong(),
+              new Lead.Start(in.readLong(), in.readLong(), in.readLong(), in.readLong()),
               in.readLong(),
               in.readLong(),
               in.readLong(),

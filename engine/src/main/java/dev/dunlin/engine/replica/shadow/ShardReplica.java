@@ -45,6 +45,9 @@ final class ShardReplica {
   /** Enough to keep its worker busy, and too few to hold up a live shard on the same thread. */
   private static final int LEAD_EPOCHS_MAX = 12;
 
+  /** Runners that are so many epochs apart count as level. */
+  private static final int LEVEL_EPOCHS = 2;
+
   final StepSource source;
   private final ShardId id;
   private final Environment environment;
@@ -191,6 +194,16 @@ final class ShardReplica {
     run(steps, Integer.MAX_VALUE);
   }
 
+  /**
+   * A routing term has begun, and dropped the rounds that were under way. An owner that lags would
+   * keep all shards waiting for its parts of those, until it had made up its whole lag.
+   */
+  void resendIfAhead(Lead lead) {
+    if (isConnected && localShard.finished() > lead.resentAfter() + LEVEL_EPOCHS) {
+      localShard.worker().repeatAfter(lead.start().noneNeedThrough());
+    }
+  }
+
   void startOver(String why) {
     log("starts over, because " + why);
     source.startOver();
@@ -300,7 +313,7 @@ final class ShardReplica {
       if (mayRace(epoch)) {
         source.offer(route, epoch, sections);
       }
-      if (Routes.isForShards(route)) {
+      if (Routes.isForShards(route) && epoch > steps.droppedThrough()) {
         steps.deliveries.sent(route, epoch);
         steps.deliveries.giveTo(localShard);
       }

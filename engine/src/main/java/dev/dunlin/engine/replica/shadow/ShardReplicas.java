@@ -455,6 +455,7 @@ public final class ShardReplicas {
           own.receive(lead);
           localShards.worker(lead.shard()).admin().limitByDisk(lead.diskBytesMax());
           if (isFirst) {
+            own.lead().ifPresent(requireNonNull(one).replica()::resendIfAhead);
             out.spareChanged();
           }
         }

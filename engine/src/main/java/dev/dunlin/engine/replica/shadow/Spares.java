@@ -10,6 +10,7 @@ import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.overlay.Grid;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Runners;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,8 @@ public final class Spares {
     replaysUntil.keySet().retainAll(leads.keySet());
 
     needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
+    // A new spare may have to inherit the shard before this node finishes another epoch.
+    leads.values().forEach(this::tell);
   }
 
   void suspend() {
@@ -111,7 +114,14 @@ public final class Spares {
     return finished(shard) >= Math.max(1, epoch - NEAR_EPOCHS);
   }
 
-  /** The same of one spare. */
+  /** A shard's quickest spare, if that has finished a later epoch than this one. */
+  public Optional<NodeId> quickestAfter(ShardId shard, long epoch) {
+    return sparesOf(shard).stream()
+        .filter(spare -> finished(shard, spare) > epoch)
+        .max(Comparator.comparingLong(spare -> finished(shard, spare)));
+  }
+
+  /** The last epoch that one spare has finished, or 0 if it is not running. */
   long finished(ShardId shard, NodeId spare) {
     return ifRunning(new Copy(shard, spare)).map(ReplicaMessage.Need::finished).orElse(0L);
   }
@@ -144,9 +154,9 @@ public final class Spares {
   }
 
   /** An owned shard goes on in a new routing term. See {@link Lead}. */
-  public void resumed(LocalShard owned, long resentAfter, long firstLive, long openEpoch) {
+  public void resumed(LocalShard owned, Lead.Start start, long openEpoch) {
     replaysUntil.put(owned.id(), owned.hasRun() ? 0 : openEpoch);
-    lead(owned, resentAfter, firstLive, 0);
+    lead(owned, start, 0);
   }
 
   /** An owned shard has finished an epoch. */
@@ -154,11 +164,7 @@ public final class Spares {
     Lead last = leads.get(owned.id());
     if (last != null) {
 
-      lead(
-          owned,
-          last.resentAfter(),
-          last.firstLive(),
-          epoch + 1 < replaysUntil.getOrDefault(owned.id(), 0L) ? 0 : epoch);
+      lead(owned, last.start(), epoch + 1 < replaysUntil.getOrDefault(owned.id(), 0L) ? 0 : epoch);
     }
   }
 
@@ -200,19 +206,22 @@ public final class Spares {
     return !needs.isEmpty() && recentNeeds().anyMatch(need -> need.awaitedCut() > safeCut);
   }
 
-  private void lead(LocalShard owned, long resentAfter, long firstLive, long finished) {
+  private void lead(LocalShard owned, Lead.Start start, long finished) {
     Readings said = readings.getOrDefault(owned.id(), new Readings(0, 0));
     Lead lead =
         new Lead(
             owned.id(),
             requireNonNull(placed).ring().roster().routing(),
-            resentAfter,
-            firstLive,
+            start,
             finished,
             owned.worker().admin().diskBytesMax(),
             said.storedCut(),
             said.shortages());
     leads.put(lead.shard(), lead);
+    tell(lead);
+  }
+
+  private void tell(Lead lead) {
     sparesOf(lead.shard()).forEach(spare -> post.prepare(spare, lead).run());
   }
 
