@@ -17,12 +17,24 @@ Subscribers then cross the rebuild as after any flood. Rows whose time or window
 
 The first sample sized its arc by a scan's cost, which counts a wide row as hundreds, and so met no row. It now widens the arc until it has enough.
 
-**What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed. A sample can miss a few very wide rows, and window functions are not sampled. Then subscribers get `55000` as before. `expiry_of_a_partition_ends_subscription` shows that with 150,000 rows, and not with 60,000.
-`expiry_of_a_few_wide_rows_ends_subscription` shows the missed sample with 150 rows of 1 MB among 100,000 narrow ones. With no narrow ones, or with 60 wide ones, the subscriber went on.
+**What is left.** The view is still rebuilt, and the difference also holds the writes that it has missed.
 
 **Test.** `LargeExpiryTest`.
 
 **Cost.** Each step reads about 256 rows of a subscribed view for each pass's worth that it stores. That was not measured. A view is rebuilt from seven eighths of the bound on, with all that share its operator.
+
+## Window functions, and a few wide rows
+
+An arc gives each key the same chance. It missed 150 rows of 1 MB among 100,000 narrow ones, and a window function was not sampled at all, since one partition may be too large for a turn. On heaps of 256 MB, both ended subscriptions with `55000`.
+
+| option | why not, or why |
+|---|---|
+| Read a longer arc. Argued, not built | Every step of every subscribed view would pay, and a larger store would hide the rows again |
+| Weigh all rows that leave. Argued, not built | A rule shows few of its groups, so each window would be read twice for nothing |
+| **Also pick keys by their size. Chosen** | A run's index gives the block at any byte, so `SampleBySize` takes 32 picks for each pass's worth. Each says how much its key shows for a stored byte |
+
+Other operators read only the picks that fall on a wide row. A window function is computed over the first batch of each picked partition, so a view that keeps only a partition's first rows is not rebuilt for nothing.
+Both known issues' tests then passed on real nodes, once each, and `LargeExpiryTest` has their cases. Rows that are in no run yet are not picked, and the picks' cost was not measured.
 
 ## A view that shows no time
 

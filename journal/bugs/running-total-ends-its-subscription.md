@@ -15,9 +15,25 @@ Replaces can be found lot by lot only because such an operator gives a key at mo
 
 **Cost.** In such an epoch a node may hold up to a fifth of its heap more.
 
+## Wide rows
+
+A wide row's change takes as much as the row, so 30,000 rows of 1 kB still ended the subscription. We raised the allowance to the partitions' whole size, and a node ran out of heap at 80,000 rows.
+We took that for the change's fault, but the half had done the same: **with 72,000 and 80,000 such rows, it stopped nodes in two runs of three.** The allowance grew with the partition, and so was largest where the least room was left.
+
+Now the changes may take as much as the partitions, while both together stay within 3/8 of the heap. These runs had three nodes with heaps of 256 MB, and one run for each cell.
+
+| rows of 1 kB | half of the partitions | now |
+|---|---|---|
+| 30,000 | the subscription ends | |
+| 50,000 | | two corrections come whole |
+| 72,000 | a node runs out of heap | no node stops |
+| 80,000 | the subscription ends. In another run, two nodes run out of heap | no node stops |
+
+400,000 narrow rows still come whole. A narrow partition of over a quarter of the heap now has less room for its changes than before. `test_wide_partition_stops_nodes` and a case of `RevisedPartitionTest` hold the two ends.
+
 ## What is left
 
-A wide row's change takes as much as the row, so 30,000 rows of 1 kB still end the subscription. So can many subscribed views of one operator. An epoch's changes are whole in memory until its checkpoint, so those need last rows.
+Past about a fifth of the heap, a partition of wide rows still ends the subscription. So can many subscribed views of one operator. An epoch's changes are whole in memory until its checkpoint, so those need last rows.
 
 | option | result |
 |---|---|

@@ -2,7 +2,7 @@
 
 from rig import expect
 
-ROWS = 30_000
+ROWS = 80_000
 
 
 def test(cluster):

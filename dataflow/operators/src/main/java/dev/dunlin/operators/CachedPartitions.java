@@ -100,6 +100,13 @@ public final class CachedPartitions implements OperatorState, Warmable {
     return new PartitionScan(step, stores.saved(0).cursor(arc));
   }
 
+  /** The results that these stored rows would have, if their partitions had no others. */
+  public void resultsOf(Batch stored, Consumer<Batch> rows) {
+    PartitionedState partitions = PartitionedState.of(step);
+    partitions.load(stored);
+    partitions.snapshot().finish(rows);
+  }
+
   /** Whether a read or a change of such a step needs all rows of its partition. */
   public static boolean needsWholePartitions(Rel.Partitioned step, boolean mayCut) {
     return !(mayCut && RankCut.suits(step));

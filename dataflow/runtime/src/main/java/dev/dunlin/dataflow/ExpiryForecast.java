@@ -5,7 +5,12 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.LongColumn;
 import dev.dunlin.core.Marks;
 import dev.dunlin.core.RelationId;
+import dev.dunlin.core.RowBytes;
 import dev.dunlin.core.meter.MeterHost;
+import dev.dunlin.operators.CachedPartitions;
+import dev.dunlin.segment.RowCursor;
+import dev.dunlin.segment.SampleBySize;
+import dev.dunlin.segment.Snapshot;
 import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +32,15 @@ final class ExpiryForecast {
 
   private static final int FIRST_SAMPLES = 8;
 
+  /** The same for the keys that are picked by their size. */
+  private static final int PICKS_PER_PASS = 32;
+
+  /** Only some of the picks may be read, so they are taken in jumps of this prime. */
+  private static final int PICK_JUMP = 977;
+
+  /** A key that shows less than this part of what it stores adds next to nothing. */
+  private static final int SHOWN_PART_MIN = 16;
+
   /** A sample is read in one turn. */
   private static final long COST_ROWS_MAX = 32_768;
 
@@ -38,6 +52,8 @@ final class ExpiryForecast {
 
   /** Also stands for the rows of a sample that had none, as those of a rule often do. */
   private static final long ROW_BYTES_MIN = 64;
+
+  private static final long WIDE_ROW_BYTES = 32 << 10;
 
   private record Load(int operator, long bytes) {}
 
@@ -93,7 +109,7 @@ final class ExpiryForecast {
 
   private boolean canSample(Running operator) {
     return operator.operatorInstance instanceof StatefulInstance
-        && !operator.readsWholePartitions
+        && !(operator.readsWholePartitions && operator.operatorInstance instanceof RepeatInstance)
         && !operators.halts.has(operator.number);
   }
 
@@ -122,6 +138,7 @@ final class ExpiryForecast {
     private long rowBytes;
     private long leavingCount;
     private long shownBytes;
+    private long widestRowBytes;
 
     Sample(Running operator, List<ViewPlan> views, int column, long from, long to) {
       this.operator = operator;
@@ -137,31 +154,102 @@ final class ExpiryForecast {
      * times left, and were as wide as those of the last sample.
      */
     double guessBytes(long version) {
-      long rows = holder.scanCostRows(version, column, new TimeRange(from, to - 1));
+      List<Snapshot> parts = partsAt(version);
+      long rows = parts.getFirst().scanCostRows();
       return rows > 0 && operator.sampledRowBytes == 0
           ? Double.POSITIVE_INFINITY
-          : (double) rows * (double) operator.sampledRowBytes * views.size();
+          : Math.max(
+              (double) rows * (double) operator.sampledRowBytes * views.size(),
+              (double) parts.stream().mapToLong(Snapshot::runBytes).sum() / GUESS_PART);
     }
 
     long estimate(long version, long bytesMax) {
       try {
-        // A wide row costs as much as many narrow ones, so the first arcs may have none.
-        long arcPerRow = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(holder.storesAt(version)));
-        long read = 0;
-        do {
-          long next = Math.min(Arc.TURN, Math.max(FIRST_SAMPLES * arcPerRow, 2 * read));
-          holder.read(holder.storesAt(version), new Arc(read, next), this::add);
-          read = next;
-        } while (read < Arc.TURN && read / arcPerRow < COST_ROWS_MAX && !isEnough(read, bytesMax));
-        operator.sampledRowBytes =
-            Math.max(
-                ROW_BYTES_MIN,
-                Math.max(rowBytes / Math.max(1, rowCount), shownBytes / Math.max(1, leavingCount)));
-        return (long) ((double) shownBytes * Arc.TURN / read);
+        if (operator.readsWholePartitions) {
+          long bytes = bySize(version, partsAt(version).getFirst(), bytesMax);
+          noteRowBytes();
+          return bytes;
+        }
+        long ofArc = byArc(version, bytesMax);
+        boolean hasMetWideRows = widestRowBytes > WIDE_ROW_BYTES;
+        long ofWideRows =
+            partsAt(version).stream()
+                .mapToLong(part -> bySize(version, part, bytesMax))
+                .max()
+                .orElse(0);
+        return hasMetWideRows ? Math.max(ofArc, ofWideRows) : ofArc + ofWideRows;
       } catch (RuntimeException _) {
         // The operator's own pass reads those rows too, and knows whom to blame.
         return 0;
       }
+    }
+
+    private List<Snapshot> partsAt(long version) {
+      return holder.partsWithin(version, column, new TimeRange(from, to - 1));
+    }
+
+    private long byArc(long version, long bytesMax) {
+      // A wide row costs as much as many narrow ones, so the first arcs may have none.
+      long arcPerRow = Math.ceilDiv(Arc.TURN, 1 + holder.scanCostRows(holder.storesAt(version)));
+      long read = 0;
+      do {
+        long next = Math.min(Arc.TURN, Math.max(FIRST_SAMPLES * arcPerRow, 2 * read));
+        holder.read(holder.storesAt(version), new Arc(read, next), this::add);
+        read = next;
+      } while (read < Arc.TURN && read / arcPerRow < COST_ROWS_MAX && !isEnough(read, bytesMax));
+      noteRowBytes();
+      return (long) ((double) shownBytes * Arc.TURN / read);
+    }
+
+    private void noteRowBytes() {
+      operator.sampledRowBytes =
+          Math.max(
+              ROW_BYTES_MIN,
+              Math.max(rowBytes / Math.max(1, rowCount), shownBytes / Math.max(1, leavingCount)));
+    }
+
+    /**
+     * An arc would miss a few large partitions, or a few wide rows. So this picks keys by their
+     * size, and finds how much they show for each byte that they store.
+     */
+    private long bySize(long version, Snapshot part, long bytesMax) {
+      SampleBySize sample =
+          part.sampleBySize(bytesMax / PICKS_PER_PASS, !operator.readsWholePartitions);
+      List<Arc> keys = sample.keys();
+      long budgetBytes = SampleBySize.bytesOf(COST_ROWS_MAX, 0);
+      double shownParts = 0;
+      int count = 0;
+      for (; count < keys.size() && (count < FIRST_SAMPLES || budgetBytes > 0); count++) {
+        long shownBefore = shownBytes;
+        long storedBytes = addKey(version, part, keys.get(count * PICK_JUMP % keys.size()));
+        shownParts +=
+            storedBytes == 0 ? 0 : (double) (shownBytes - shownBefore) / (double) storedBytes;
+        budgetBytes -= storedBytes;
+      }
+      return (long) (shownParts / Math.max(1, count) * keys.size() * (double) sample.bytesEach());
+    }
+
+    /**
+     * Returns the size of the stored rows behind what it added. Of a partition it takes the first.
+     */
+    private long addKey(long version, Snapshot part, Arc key) {
+      long shownBefore = shownBytes;
+      if (!operator.readsWholePartitions) {
+        holder.read(holder.storesAt(version), key, this::add);
+      }
+      long enoughBytes = SHOWN_PART_MIN * (shownBytes - shownBefore);
+      long[] storedBytes = {0};
+      RowCursor stored = part.cursor(key);
+      for (boolean more = true; more && storedBytes[0] <= enoughBytes; ) {
+        more =
+            stored.advance(rows -> {
+              storedBytes[0] += SampleBySize.bytesOf(rows.size(), RowBytes.of(rows));
+              if (operator.readsWholePartitions) {
+                ((CachedPartitions) holder.state).resultsOf(rows, this::add);
+              }
+            });
+      }
+      return storedBytes[0];
     }
 
     private boolean isEnough(long read, long bytesMax) {
@@ -173,6 +261,7 @@ final class ExpiryForecast {
     private void add(Batch rows) {
       rowCount += rows.size();
       rowBytes += HeldRows.bytesOf(rows);
+      widestRowBytes = Math.max(widestRowBytes, RowBytes.widest(rows));
       LongColumn times = (LongColumn) rows.column(column);
       Batch leaving =
           rows.where(row ->

@@ -27,8 +27,11 @@ final class HeldRows {
   /** Writes have a far lower bound of their own, so a few views may always take all of theirs. */
   private static final int TABLE_COPIES = 4;
 
-  /** Subscribers' changes may also take this part of what the revised partitions do. */
-  private static final int PARTITIONS_PART = 2;
+  /**
+   * Subscribers' changes may also take as much as the revised partitions do, while both together
+   * stay within this many times the limit of one partition.
+   */
+  private static final double PARTITIONS_AND_CHANGES_MAX = 2.25;
 
   /** A view's changes are packed in lots of at least this part of the bound. */
   private static final int UNPACKED_PART = 16;
@@ -47,6 +50,7 @@ final class HeldRows {
 
   private final Map<Integer, Long> partitionBytesByOperator = new HashMap<>(0);
   private final long diskBytesMax;
+  private final long partitionBytesMax;
   private long bytesMax;
   private long partitionBytes;
   private long shownBytes;
@@ -58,10 +62,12 @@ final class HeldRows {
       Epoch epoch,
       long bytesMax,
       long diskBytesMax,
+      long partitionBytesMax,
       Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
     this.epoch = epoch;
     this.bytesMax = bytesMax;
     this.diskBytesMax = diskBytesMax;
+    this.partitionBytesMax = partitionBytesMax;
     this.waiting = waiting;
   }
 
@@ -98,8 +104,9 @@ final class HeldRows {
     long bytes = bytesOf(changes);
     long own = shownByView.addTo(view.number(), bytes);
     shownBytes += bytes;
-    long shownBytesMax =
-        Math.max(bytesMax, Math.min(diskBytesMax, bytesMax + partitionBytes / PARTITIONS_PART));
+    long jointBytesMax = (long) (PARTITIONS_AND_CHANGES_MAX * (double) partitionBytesMax);
+    long revisedBytes = Math.min(partitionBytes, jointBytesMax - partitionBytes);
+    long shownBytesMax = Math.max(bytesMax, Math.min(diskBytesMax, bytesMax + revisedBytes));
     // Past the bound, only the views with a small part in it go on.
     return shownBytes <= shownBytesMax || own < bytesMax / UNWEIGHED_PART / shownByView.size();
   }

@@ -163,7 +163,11 @@ final class PassMeter extends Meter {
       Consumer<BiFunction<Integer, Batch, Batch>> waiting) {
     held =
         new HeldRows(
-            epoch, host.passBytesMax(shard.recentBytesMax()), shard.diskBytesMax(), waiting);
+            epoch,
+            host.passBytesMax(shard.recentBytesMax()),
+            shard.diskBytesMax(),
+            host.partitionBytesMax(),
+            waiting);
     this.waiting = waiting;
     this.epoch = epoch;
     this.overruns = overruns;

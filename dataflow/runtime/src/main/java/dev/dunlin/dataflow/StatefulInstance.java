@@ -255,10 +255,17 @@ class StatefulInstance implements OperatorInstance {
     return state.snapshotRowCount(stored);
   }
 
-  /** The same for the keys of some times, or for all if it is stored by another time. */
-  long scanCostRows(long version, int column, TimeRange times) {
-    Snapshot keys = storesAt(version).saved(0);
-    return (column == timeColumn ? keys.within(times) : keys).scanCostRows();
+  /**
+   * Each part's rows of some times, or all if it is stored by another time. Part 0 has the keys.
+   */
+  List<Snapshot> partsWithin(long version, int column, TimeRange times) {
+    return IntStream.range(0, storeCount())
+        .mapToObj(this::store)
+        .map(part ->
+            part.layout().timeColumn() == column
+                ? part.at(version).within(times)
+                : part.at(version))
+        .toList();
   }
 
   /** The changes that more input would make to what {@link #read} gives. Nothing is stored. */

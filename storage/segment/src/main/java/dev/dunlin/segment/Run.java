@@ -295,6 +295,20 @@ final class Run {
     }
   }
 
+  /** The block that has a byte of the run, or else the last one before it. */
+  int blockAt(long place) {
+    int page = 0;
+    while (page < pageCount() - 1 && endOfPage(page) <= place) {
+      page++;
+    }
+    int block = page * Page.BLOCKS;
+    int last = Math.min(blockCount(), block + Page.BLOCKS) - 1;
+    while (block < last && page(page).offsets()[block % Page.BLOCKS + 1] <= place) {
+      block++;
+    }
+    return block;
+  }
+
   long lengthOf(int block) {
     if (blockCount() == 1) {
       return info.length();

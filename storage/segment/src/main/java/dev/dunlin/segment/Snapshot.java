@@ -166,6 +166,16 @@ public final class Snapshot {
     return cost;
   }
 
+  /** Picks a key for about so many bytes. With {@code onlyWideRows}, narrow rows cost no read. */
+  public SampleBySize sampleBySize(long bytesEach, boolean onlyWideRows) {
+    return SampleBySize.of(sources(), rows.settings(), bytesEach, onlyWideRows);
+  }
+
+  /** The length of the runs that may have some of its rows. */
+  public long runBytes() {
+    return sources().runs().length();
+  }
+
   /** The mean length of the rows that are in files, or 0 if there are none. */
   public long meanRowBytes() {
     RunList runs = sources().runs();

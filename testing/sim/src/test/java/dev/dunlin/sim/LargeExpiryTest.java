@@ -24,6 +24,8 @@ class LargeExpiryTest {
 
   private static final String TIMELESS = "SELECT id, max(memo) FROM events GROUP BY 1";
 
+  private static final String PLACES = "SELECT at::date, id, memo, sum(count(*)) OVER (";
+
   private final Payments shop = new Payments(Settings.DEFAULT, 1L << 30);
   private final Instant now = shop.console.cluster.calendar();
 
@@ -69,6 +71,38 @@ class LargeExpiryTest {
     assertThat(changesOf(live)).containsEntry("EXPIRE EXPIRY", 90);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"at::date", "at::date, id / 10"})
+  void theRowsOfAWindowFunctionComeAsExpired(String partition) {
+    shop.view("v", PLACES + "PARTITION BY " + partition + ") FROM events GROUP BY 1, 2, 3");
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+    shop.console.scheduler.runFor(15_000_000);
+
+    expire();
+
+    assertThat(changesOf(live))
+        .isEqualTo(Map.of("EXPIRE EXPIRY", OLD_ROWS, "DELETE WRITE", 1, "REPLACE WRITE", 1));
+  }
+
+  @Test
+  void aFewWideRowsAmongManyNarrowOnesComeAsExpired() {
+    for (int first = OLD_ROWS; first < 60_000; first += 2_000) {
+      insert(first, 2_000, now, "''");
+    }
+    for (int id = -70; id < -10; id++) {
+      insert(id, 1, now.minus(Duration.ofDays(40)), "repeat('%d', 100000)".formatted(id));
+    }
+    shop.view("v", DAILY);
+    Subscription live = subscribe(OptionalLong.empty());
+    shop.console.await(live.next());
+    shop.console.scheduler.runFor(15_000_000);
+
+    expire(1_000_000);
+
+    assertThat(changesOf(live)).containsEntry("EXPIRE EXPIRY", OLD_ROWS + 60);
+  }
+
   /** Only the first step is sure to be sampled. */
   @Test
   void aLargeWindowAfterASmallOneComesAsExpired() {
@@ -84,11 +118,19 @@ class LargeExpiryTest {
     assertThat(changesOf(live)).isEqualTo(Map.of("EXPIRE EXPIRY", OLD_ROWS + 2, "DELETE WRITE", 1));
   }
 
-  @Test
-  void aViewThatShowsFewOfThemGoesOn() {
-    shop.view("v", DAILY + " HAVING min(id) < 10");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        DAILY + " HAVING min(id) < 10",
+        "SELECT * FROM ("
+            + PLACES
+            + "PARTITION BY at::date ORDER BY id) FROM events GROUP BY 1, 2, 3) s WHERE sum <= 10"
+      })
+  void aViewThatShowsFewOfThemGoesOn(String query) {
+    shop.view("v", query);
     Subscription live = subscribe(OptionalLong.empty());
     shop.console.await(live.next());
+    shop.console.scheduler.runFor(15_000_000);
 
     expire();
 
@@ -181,7 +223,11 @@ class LargeExpiryTest {
   }
 
   private void expire() {
-    shop.limitPasses(60_000);
+    expire(60_000);
+  }
+
+  private void expire(long passBytes) {
+    shop.limitPasses(passBytes);
     shop.define("ALTER TABLE events SET (event_time = 'at', retention = '30 days')");
     shop.console.scheduler.runFor(15_000_000);
     shop.write("DELETE FROM events WHERE id = -1");
@@ -204,9 +250,15 @@ class LargeExpiryTest {
   }
 
   private void insert(int first, int count, Instant at) {
+    insert(first, count, at, "'%1$0300d'");
+  }
+
+  /** {@code memo} is a format, which is given the row's id. */
+  private void insert(int first, int count, Instant at, String memo) {
     shop.write(
         IntStream.range(first, first + count)
-            .mapToObj(id -> "(%d, 0, '%s', '%0300d')".formatted(id, at.plusMillis(id), id))
+            .mapToObj(
+                id -> "(%d, 0, '%s', %s)".formatted(id, at.plusMillis(id), memo.formatted(id)))
             .collect(Collectors.joining(", ", "INSERT INTO events VALUES ", "")));
   }
 }

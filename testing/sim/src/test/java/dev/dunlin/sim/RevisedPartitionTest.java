@@ -6,6 +6,7 @@ import dev.dunlin.engine.Settings;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.plan.Relation;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,10 +27,22 @@ class RevisedPartitionTest {
   void aLiveSubscriberAndOneThatResumesGetAllOfIt(String query) {
     shop.view("v", query);
     shop.load(0, ROWS, id -> "(%d, 0, 2, '%032d')".formatted(id, id));
+    correctFirstRow(query, 1_000_000);
+  }
+
+  @Test
+  void soDoThoseOfWideRows() {
+    String query = "SELECT id, memo, sum(amount) OVER (ORDER BY id) AS n FROM pay";
+    shop.view("v", query);
+    shop.load(0, 20_000, id -> "(%d, 0, 2, '%01000d')".formatted(id, id));
+    correctFirstRow(query, 6_000_000);
+  }
+
+  private void correctFirstRow(String query, long passBytes) {
     Replica live = subscribe(OptionalLong.empty());
     console.awaitUntil(() -> live.version > 0);
     long before = live.version;
-    shop.limitPasses(1_000_000);
+    shop.limitPasses(passBytes);
 
     shop.write("UPDATE pay SET amount = 3 WHERE id = 0");
     Database.Answer answer = console.read(shop.database(), query, false);
