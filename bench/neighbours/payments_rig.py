@@ -51,6 +51,7 @@ def add_options(parser: argparse.ArgumentParser, rate: int) -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--cores-per-node", type=int, default=1)
     parser.add_argument("--heap", default="3g")
+    parser.add_argument("--java-option", action="append", default=[], help="for each node's JVM. May be repeated")
     parser.add_argument("--port", type=int, default=12000, help="node i listens on this port + i")
     parser.add_argument("--rate", type=int, default=rate, help="payments a second")
     parser.add_argument("--seconds", type=float, default=20, help="the length of a phase, and of its warm-up")
@@ -87,6 +88,7 @@ def scratch_cluster(options: argparse.Namespace) -> Iterator[Nodes]:
         shape = [
             f"--nodes={options.nodes}", f"--port={options.port}", f"--memory-per-node={options.heap}",
             f"--cores-per-node={options.cores_per_node}", "--shards-per-node=1",
+            *(f"--java-option={each}" for each in options.java_option),
         ]  # fmt: skip
         try:
             subprocess.run([options.launcher, "cluster", "start", *place, *shape], check=True, stdout=subprocess.PIPE)
