@@ -477,19 +477,12 @@ public final class Epochs {
     safeCutWanted = Math.max(safeCutWanted, epochMin);
   }
 
-  /**
-   * How an owner does against its spares. While all work off a backlog, runners drift apart by
-   * chance, and a move would only take one away. So a lead counts beyond the quickest one's own
-   * lag.
-   */
+  /** How an owner does against its spares. */
   public Starvation.Race race() {
     return lostRounds.callForHandOver(spareFinished(), pace.nowMillis())
         ? Starvation.Race.OVER
         : new Starvation.Race(
-            spares.leadMillis() - pace.overdueMillis(),
-            takeovers.isOftenDeposed(),
-            leadingSpares.size(),
-            shardCount());
+            spares.leadMillis(), takeovers.isOftenDeposed(), leadingSpares.size(), shardCount());
   }
 
   /** Another node has closed this epoch. */
@@ -558,6 +551,7 @@ public final class Epochs {
 
   /** Does all that can be done now, and says when to call again if nothing else happens. */
   public long advance() {
+    spares.noteOverdue(pace.overdueMillis());
     return spare == null ? advanceAsOwner() : advanceAsSpare(spare);
   }
 

@@ -32,6 +32,9 @@ public final class Spares {
   /** Spares tell their progress once a tick, so one that keeps up may seem two ticks behind. */
   private static final long AHEAD_OF_SPARE_MILLIS_MIN = 280;
 
+  /** A runner may take so many times its lag to catch up. */
+  private static final int CATCH_UP_FACTOR = 2;
+
   private record Copy(ShardId shard, NodeId node) {}
 
   private record Heard(ReplicaMessage.Need need, long atMillis) {}
@@ -55,6 +58,7 @@ public final class Spares {
 
   private final Map<ShardId, Readings> readings = new HashMap<>();
   private @Nullable Placed placed;
+  private long excusedUntilMillis = Long.MIN_VALUE / 2;
 
   Spares(Post post, Environment environment) {
 
@@ -126,22 +130,45 @@ public final class Spares {
     return ifRunning(new Copy(shard, spare)).map(ReplicaMessage.Need::finished).orElse(0L);
   }
 
-  /** By how much the quickest spare of a shard that this node owns is ahead of it. */
+  /**
+   * Even the quickest runner of this node's shard is so much later than usual. While all work off a
+   * backlog, runners drift apart by chance, and a rest or a move would only take one away. So that
+   * much of a lead is excused, for as long as a slow runner needs to make it up.
+   */
+  public void noteOverdue(long millis) {
+    excusedUntilMillis = Math.max(excusedUntilMillis, clock.nowMillis() + CATCH_UP_FACTOR * millis);
+  }
+
+  private long excusedMillis() {
+    return Math.max(0, excusedUntilMillis - clock.nowMillis()) / CATCH_UP_FACTOR;
+  }
+
+  /** By how much the quickest spare of a shard that this node owns is ahead, with no excuse. */
   public long leadMillis() {
     return needs.keySet().stream()
-        .filter(copy -> leads.containsKey(copy.shard()))
-        .flatMap(copy -> ifRunning(copy).stream())
-        .mapToLong(ReplicaMessage.Need::aheadMillis)
-        .max()
-        .orElse(0);
+            .filter(copy -> leads.containsKey(copy.shard()))
+            .flatMap(copy -> ifRunning(copy).stream())
+            .mapToLong(ReplicaMessage.Need::aheadMillis)
+            .max()
+            .orElse(0)
+        - excusedMillis();
   }
 
   /** Whether the shard's other spare says that it is well ahead of this node's. */
   public boolean isLeftBehind(ShardId shard) {
+    return isLeftBehind(shard, 0);
+  }
+
+  /** The same, by more than a backlog excuses. */
+  boolean staysBehind(ShardId shard) {
+    return isLeftBehind(shard, excusedMillis());
+  }
+
+  private boolean isLeftBehind(ShardId shard, long excusedMillis) {
     return needs.keySet().stream()
         .filter(copy -> copy.shard().equals(shard))
         .flatMap(copy -> ifRunning(copy).stream())
-        .anyMatch(need -> need.aheadOfSpareMillis() >= AHEAD_OF_SPARE_MILLIS_MIN);
+        .anyMatch(need -> need.aheadOfSpareMillis() >= AHEAD_OF_SPARE_MILLIS_MIN + excusedMillis);
   }
 
   private Optional<ReplicaMessage.Need> ifRunning(Copy copy) {
