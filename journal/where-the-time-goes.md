@@ -372,3 +372,25 @@ Where does a round's time go, hop by hop? Is today's code worse than the release
 
 **Smallest cluster.** The same 800 cores, but as 200 machines of four. A machine's tunnel is two single threads, which eight nodes nearly filled, and the customer's nodes each have a machine. Eight generators share the clients' traffic for the same reason.
 The builds and settings take turns on those machines.
+
+## What the fifth run showed
+
+**Today's design held the load, and the release did not.** The side build `949899dbe` adds the trace and the turns to `dc55884a6`. It ran first, and then `5a00cb2b` on the same machines, both with seeds 70421 and 70423.
+We ended both before their checks, so no answer was checked. The hosts took 5% of the median machine, 28% at the 90th percentile, and 60% of the worst.
+
+| at 1.5 million events/s | how late one generator's oldest write was, every 10 s, in s |
+|---|---|
+| three runners, the default | 3.3, 1.8, 1.6 |
+| two | 1.5, 1.1, 1.1, 1.5, 2.0 |
+| two, on the grid with no relays | 1.6, 2.4, 1.0, 1.1, 1.0 |
+| one, on the grid | 1.4, 0.8, 6.6, 3.7, 3.1 |
+| three again, on the grid | 9.7, 20, 31, 41, and after the kill 49 to 79, with refusals |
+| the release | 5.6, 9.4, 15, and around its kill 26, 36, 32, with refusals |
+
+- The release was already 5 to 20 s late at a fifth to three fifths of the rate. It has no code cache, and its ramp was 80 s against 100, so it was colder. Its best run, at 2,136 ms, had far quieter hosts. Spares stay the default.
+- Today's build stalled once for 14 s in its ramp.
+- Going back to three runners started 532 spares at once, and that collapsed the cluster. So the kill that followed measured nothing.
+- **The hops are not the cost.** The barrier's three take 15 ms. [The trace](a-round-hop-by-hop.md) puts a third of an epoch's 600 ms on the slowest shard's close, and most of the rest on the slowest worker and relay of each round.
+- Four nodes on a machine held where eight had not, with the same code. We take that for the tunnel, but the hosts differed too.
+
+The release's first start failed, and cost 50 core-hours: we started it while some nodes of the other build still ran.
