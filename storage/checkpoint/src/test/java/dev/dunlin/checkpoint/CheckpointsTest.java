@@ -55,6 +55,25 @@ class CheckpointsTest {
   }
 
   @Test
+  void guestsCopyANewDeltaOneAfterTheOtherAndInTimeForTheNext() {
+    history = new History(2, 40_000);
+    cluster.hasGuests = true;
+    place(List.of(0, 1, 2));
+    advance(1);
+    cluster.clock.run(2000);
+    long[] before = {node(1).receivedBytes, node(2).receivedBytes};
+    long savedAtMillis = cluster.clock.nowMillis();
+
+    node(0).checkpoints().save(SHARD, STEP, 2 * STEP, history.delta(2 * STEP, 0));
+    cluster.clock.runUntil("one copies", () -> node(2).receivedBytes > before[1] + 2048);
+    assertThat(node(1).receivedBytes - before[0]).isLessThan(512);
+    cluster.clock.runUntil("it is stored", () -> node(0).stored.get(SHARD) == 2 * STEP);
+
+    long deltaBytes = node(1).receivedBytes - before[0];
+    assertThat(cluster.clock.nowMillis() - savedAtMillis).isBetween(deltaBytes / 2000, 1200L);
+  }
+
+  @Test
   void halvesShareTheFilesOfTheWholeUntilEachHasCompactedItsOwnRows() {
     place(List.of(0, 1, 2));
     advance(10);

@@ -2,6 +2,9 @@ package dev.dunlin.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.dunlin.core.NodeId;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,5 +27,25 @@ class SpreadTest {
 
     assertThat(8 * spread.saveMillis(deltaBytes, deltaBytes)).isEqualTo(expectedMillis);
     assertThat(16 * 4 * spread.copyMillis(deltaBytes / 4, deltaBytes)).isEqualTo(expectedMillis);
+  }
+
+  @Test
+  void theGuestsOfAMachineCopyAtAnEvenRateAndEndBeforeTheNextCut() {
+    long deltaBytes = 1_500_000;
+    long[] waitsMillis = new long[8];
+    for (int node = 0; node < waitsMillis.length; node++) {
+      Spread spread = new Spread();
+      spread.adoptAsGuest(1, new NodeId(400 + node));
+      assertThat(spread.noteOffered(100, deltaBytes, 7000)).isZero();
+      waitsMillis[node] = spread.noteOffered(200, deltaBytes, 9000);
+      assertThat(spread.noteOffered(200, deltaBytes, 9001)).isZero();
+      assertThat(4 * spread.copyMillis(deltaBytes / 4, deltaBytes)).isEqualTo(600);
+    }
+
+    Arrays.sort(waitsMillis);
+    assertThat(waitsMillis[waitsMillis.length - 1]).isLessThan(600);
+    for (int place = 1; place < waitsMillis.length; place++) {
+      assertThat(waitsMillis[place] - waitsMillis[place - 1]).isBetween(40L, 150L);
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.dunlin.checkpoint;
 
 import dev.dunlin.core.NodeId;
 import dev.dunlin.core.ShardId;
+import dev.dunlin.overlay.LargeLayout;
 import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Roster;
 import dev.dunlin.overlay.Shard;
@@ -24,6 +25,7 @@ final class TestCluster {
   final boolean isRough;
 
   long rosterNumber;
+  boolean hasGuests;
 
   TestCluster(long seed, int nodeCount, CheckpointSettings settings, boolean isRough) {
     random = new SplittableRandom(seed);
@@ -61,7 +63,8 @@ final class TestCluster {
             .map(node ->
                 new Member(node.id, "node" + node.id.number(), "", "", node.process, false, false))
             .toList();
-    Roster roster = new Roster(CLUSTER, ++rosterNumber, members, shards, 4, false, nodes.size());
+    Roster plain = new Roster(CLUSTER, ++rosterNumber, members, shards, 4, false, nodes.size());
+    Roster roster = hasGuests ? plain.foundedAs(CLUSTER, new LargeLayout(1, 1, 3)) : plain;
     nodes.forEach(node -> clock.after(delayMillis(), () -> node.adopt(roster)));
     return roster;
   }
