@@ -169,7 +169,8 @@ public final class Engine {
             environment.observer());
     membership.excuseEventLoopWhile(localShards.planning()::holdsEventLoop);
     shardReplicas =
-        new ShardReplicas(environment, localShards, log, TICK_MILLIS, new FromReplicas());
+        new ShardReplicas(
+            environment, localShards, log, TICK_MILLIS, settings.runnerCount(), new FromReplicas());
     resourcePressure = new ResourcePressure(environment, localShards);
     diskReports = new DiskReports(resourcePressure, environment);
     rollCall = new RollCall(environment.eventLoop(), process, () -> seat);

@@ -4,6 +4,7 @@ import dev.dunlin.checkpoint.CheckpointSettings;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.control.BuildSettings;
 import dev.dunlin.log.Limits;
+import dev.dunlin.overlay.Founding;
 import dev.dunlin.overlay.Placement;
 
 /**
@@ -16,6 +17,8 @@ import dev.dunlin.overlay.Placement;
  * @param catalogSnapshotBytesMin the least size of the definitions and build steps that checkpoints
  *     keep, before they keep the outcome instead
  * @param logQuorum the {@link Placement#LOG_QUORUM} of the rosters that this node proposes
+ * @param runnerCount where there are guests, this node's spare rests while its shard has so many
+ *     other runners that keep up
  */
 public record Settings(
     long epochMillis,
@@ -25,7 +28,8 @@ public record Settings(
     BuildSettings builds,
     long catalogSnapshotBytesMin,
     Lifetimes lifetimes,
-    int logQuorum) {
+    int logQuorum,
+    int runnerCount) {
   /** The length of an epoch follows the number of members. */
   public static final long BY_SIZE = 0;
 
@@ -39,7 +43,7 @@ public record Settings(
           4 << 20,
           Lifetimes.DEFAULT);
 
-  /** With the usual quorum. */
+  /** With the usual quorum and runners. */
   public Settings(
       long epochMillis,
       long checkpointMillis,
@@ -56,7 +60,8 @@ public record Settings(
         builds,
         catalogSnapshotBytesMin,
         lifetimes,
-        Placement.LOG_QUORUM);
+        Placement.LOG_QUORUM,
+        Founding.GROUP_SIZE);
   }
 
   public Settings withLogQuorum(int keepers) {
@@ -68,7 +73,21 @@ public record Settings(
         builds,
         catalogSnapshotBytesMin,
         lifetimes,
-        keepers);
+        keepers,
+        runnerCount);
+  }
+
+  public Settings withRunnerCount(int count) {
+    return new Settings(
+        epochMillis,
+        checkpointMillis,
+        log,
+        checkpoints,
+        builds,
+        catalogSnapshotBytesMin,
+        lifetimes,
+        logQuorum,
+        count);
   }
 
   public Settings withEpochMillis(long millis) {
@@ -80,7 +99,8 @@ public record Settings(
         builds,
         catalogSnapshotBytesMin,
         lifetimes,
-        logQuorum);
+        logQuorum,
+        runnerCount);
   }
 
   public Settings withCheckpointMillis(long millis) {
@@ -92,12 +112,21 @@ public record Settings(
         builds,
         catalogSnapshotBytesMin,
         lifetimes,
-        logQuorum);
+        logQuorum,
+        runnerCount);
   }
 
   public Settings withCheckpoints(CheckpointSettings others) {
     return new Settings(
-        epochMillis, checkpointMillis, log, others, builds, catalogSnapshotBytesMin, lifetimes);
+        epochMillis,
+        checkpointMillis,
+        log,
+        others,
+        builds,
+        catalogSnapshotBytesMin,
+        lifetimes,
+        logQuorum,
+        runnerCount);
   }
 
   public Settings withBuilds(BuildSettings others) {
@@ -109,7 +138,8 @@ public record Settings(
         others,
         catalogSnapshotBytesMin,
         lifetimes,
-        logQuorum);
+        logQuorum,
+        runnerCount);
   }
 
   public Settings withLifetimes(Lifetimes others) {
@@ -121,6 +151,7 @@ public record Settings(
         builds,
         catalogSnapshotBytesMin,
         others,
-        logQuorum);
+        logQuorum,
+        runnerCount);
   }
 }

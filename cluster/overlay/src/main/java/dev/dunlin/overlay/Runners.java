@@ -32,6 +32,9 @@ public final class Runners {
     }
     shardsBySpare.forEach((spare, shard) ->
         sparesByOwner.computeIfAbsent(shard.owner(), _ -> new ArrayList<>()).add(spare));
+    Comparator<NodeId> standbyFirst =
+        Comparator.comparingInt(spare -> shardOf(spare).orElseThrow().group().indexOf(spare));
+    sparesByOwner.values().forEach(spares -> spares.sort(standbyFirst));
   }
 
   public static Runners of(Roster roster) {
@@ -43,7 +46,7 @@ public final class Runners {
     return Optional.ofNullable(shardsBySpare.get(spare));
   }
 
-  /** Those of all shards that a node owns. Not to be changed. */
+  /** Those of all shards that a node owns, standbys first. Not to be changed. */
   public List<NodeId> sparesOf(NodeId owner) {
     return sparesByOwner.getOrDefault(owner, List.of());
   }

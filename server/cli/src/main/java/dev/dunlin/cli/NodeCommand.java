@@ -30,6 +30,14 @@ final class NodeCommand implements Callable<Integer> {
    */
   private static final String LOG_QUORUM_PROPERTY = "dunlin.logQuorum";
 
+  /**
+   * With 2, a shard's second spare runs only while the first does not keep up, and with 1 neither
+   * does. Each saves about a quarter of the nodes' CPU time and traffic. That is off because
+   * results then wait for a replay when a shard loses all its runners. Set it on every node, where
+   * the network is short. See journal/how-many-runners.md.
+   */
+  private static final String RUNNERS_PROPERTY = "dunlin.runners";
+
   @Option(names = "--dir", required = true, paramLabel = "D", description = "The node's folder.")
   private @Nullable Path directory;
 
@@ -187,6 +195,8 @@ final class NodeCommand implements Callable<Integer> {
                 .withCheckpointMillis(checkpointMillis)
                 .withLogQuorum(
                     Integer.getInteger(LOG_QUORUM_PROPERTY, Settings.DEFAULT.logQuorum()))
+                .withRunnerCount(
+                    Integer.getInteger(RUNNERS_PROPERTY, Settings.DEFAULT.runnerCount()))
                 .withLifetimes(new Lifetimes(rememberWrites, keepChanges))
                 .withBuilds(
                     buildSlices == null ? BuildSettings.DEFAULT : BuildSettings.slow(buildSlices)));

@@ -90,9 +90,10 @@ public final class Simulation {
                 ? Layout.drawWithSeveralHops(random)
                 : Layout.draw(random);
     int logQuorum = seed % 5 == 4 ? OTHER_LOG_QUORUM : layout.settings().logQuorum();
+    int runnerCount = seed % 7 < 5 ? layout.settings().runnerCount() : (int) (seed % 7) - 4;
     stage =
         new Stage(
-            layout.with(layout.settings().withLogQuorum(logQuorum)),
+            layout.with(layout.settings().withLogQuorum(logQuorum).withRunnerCount(runnerCount)),
             mix,
             random.split(),
             options.trace());

@@ -67,8 +67,9 @@ final class Rests {
    * @param isLast whether no other spare runs it
    * @param isOpen whether this one has its state
    * @param isLeftBehind whether the other is well ahead of it
+   * @param isSurplus whether the shard has {@linkplain Reserve enough runners} without this one
    */
-  record Standing(boolean isLast, boolean isOpen, boolean isLeftBehind) {}
+  record Standing(boolean isLast, boolean isOpen, boolean isLeftBehind, boolean isSurplus) {}
 
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
@@ -108,6 +109,11 @@ final class Rests {
     return isResting;
   }
 
+  /** For how long it has rested, or run. */
+  long lengthMillis(long nowMillis) {
+    return nowMillis - changedAtMillis;
+  }
+
   /** Call at each tick, on a node that has a shard to run as a spare. */
   void review(Standing standing, long nowMillis) {
     boolean isLate =
@@ -128,6 +134,12 @@ final class Rests {
       }
     }
     reviewLag(standing, nowMillis);
+    if (standing.isSurplus() && !isResting) {
+      log.accept("it only keeps its shard warm, because that has enough runners");
+      restMillis = 0;
+      change(nowMillis);
+      yields = true;
+    }
   }
 
   private void reviewLag(Standing standing, long nowMillis) {
@@ -151,6 +163,10 @@ final class Rests {
   }
 
   private void reviewReturn(Standing standing, long nowMillis) {
+    if (standing.isSurplus()) {
+      streak = 0;
+      return;
+    }
     boolean mayReturn =
         (load < ROOMY_LOAD || standing.isLast())
             && lateTicks < LATE_TICKS_MIN

@@ -49,7 +49,8 @@ public final class ShardReplicas {
   /** The same while it holds twice the recent changes that an owner may, or the heap is full. */
   private static final long LAG_MILLIS_OF_LARGE_MAX = 1_000;
 
-  private static final long REPEAT_REST_MILLIS = 3_000;
+  private static final long REPEAT_REST_MILLIS_MIN = 3_000;
+  private static final long REPEAT_REST_MILLIS_MAX = 20_000;
 
   /** A spare that is further ahead of the standby should inherit the shard in its place. */
   private static final int HEIR_LEAD_EPOCHS = 6;
@@ -71,6 +72,7 @@ public final class ShardReplicas {
   private final Mirrors mirrors;
   private final Spares spares;
   private final Rests rests;
+  private final Reserve reserve;
   private final SwitchPace switchPace;
   private Map<ShardId, Running> running = new TreeMap<>();
 
@@ -96,7 +98,12 @@ public final class ShardReplicas {
 
   /** {@code tickMillis} is the pause between two calls of {@link #tick}. */
   public ShardReplicas(
-      Environment environment, LocalShards localShards, InputLog log, long tickMillis, Outbox out) {
+      Environment environment,
+      LocalShards localShards,
+      InputLog log,
+      long tickMillis,
+      int runnerCount,
+      Outbox out) {
     this.environment = environment;
     this.localShards = localShards;
     this.log = log;
@@ -109,6 +116,7 @@ public final class ShardReplicas {
             environment.random(),
             tickMillis,
             environment.observer()::log);
+    reserve = new Reserve(runnerCount, spares);
     switchPace = new SwitchPace(environment.eventLoop());
     localShards.watch(new FromOwned(), this::queueAdvance);
   }
@@ -411,15 +419,23 @@ public final class ShardReplicas {
     return new Rests.Standing(
         spare.group().stream().allMatch(node -> spares.finished(spare.id(), node) == 0),
         isSpareRunning(),
-        spares.isLeftBehind(spare.id()));
+        spares.isLeftBehind(spare.id()),
+        reserve.review(
+            spare.id(),
+            leadOf(spare.id()).map(Lead::finished).orElse(0L),
+            rests.isResting(),
+            environment.eventLoop().nowMillis()));
   }
 
   /** Rows that nobody takes would still cost this node and their senders CPU. */
   private void announceRest(Shard spare) {
     long nowMillis = environment.eventLoop().nowMillis();
     if (ownSteps == null && nowMillis >= restRepeatAtMillis.orElse(nowMillis)) {
-      spares.announce(new ReplicaMessage.Rest(spare.id(), 2 * REPEAT_REST_MILLIS));
-      restRepeatAtMillis = OptionalLong.of(nowMillis + REPEAT_REST_MILLIS);
+      // Among 800 nodes the word goes to over a hundred, so a long rest repeats it less often.
+      long pauseMillis =
+          Math.clamp(rests.lengthMillis(nowMillis), REPEAT_REST_MILLIS_MIN, REPEAT_REST_MILLIS_MAX);
+      spares.announce(new ReplicaMessage.Rest(spare.id(), pauseMillis + REPEAT_REST_MILLIS_MIN));
+      restRepeatAtMillis = OptionalLong.of(nowMillis + pauseMillis);
     } else if (ownSteps != null && restRepeatAtMillis.isPresent()) {
       spares.announce(new ReplicaMessage.Rest(spare.id(), 0));
       restRepeatAtMillis = OptionalLong.empty();

@@ -8,6 +8,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.overlay.Grid;
+import dev.dunlin.overlay.Member;
 import dev.dunlin.overlay.Ring;
 import dev.dunlin.overlay.Runners;
 import java.util.Comparator;
@@ -64,8 +65,13 @@ public final class Spares {
   }
 
   void adopt(Ring ring, NodeId self, Runners runners) {
+    Ring before = placed == null ? ring : placed.ring();
     placed = new Placed(self, ring, runners);
-    restingUntilMillis.keySet().removeIf(node -> runners.shardOf(node).isEmpty());
+    restingUntilMillis
+        .keySet()
+        .removeIf(node ->
+            runners.shardOf(node).isEmpty()
+                || !processOf(node, ring).equals(processOf(node, before)));
     leads
         .values()
         .removeIf(lead ->
@@ -77,6 +83,10 @@ public final class Spares {
     needs.keySet().removeIf(spare -> !sparesOf(spare.shard()).contains(spare.node()));
     // A new spare may have to inherit the shard before this node finishes another epoch.
     leads.values().forEach(this::tell);
+  }
+
+  private static Optional<Long> processOf(NodeId node, Ring ring) {
+    return ring.roster().member(node).map(Member::process);
   }
 
   void suspend() {
@@ -134,6 +144,13 @@ public final class Spares {
         .mapToLong(ReplicaMessage.Need::aheadMillis)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Whether this node's spare is the first of its shard's, and so the one that is to inherit it.
+   */
+  boolean comesFirst(ShardId shard) {
+    return sparesOf(shard).indexOf(requireNonNull(placed).self()) == 0;
   }
 
   /** Whether the shard's other spare says that it is well ahead of this node's. */

@@ -1,0 +1,49 @@
+# How many runners
+
+## The problem
+
+Four runs of [800 real nodes](where-the-time-goes.md#what-stands-in-the-way-of-800-nodes) with three runners for each shard fell behind, where the release with one runner had a p99 of 2,136 ms.
+A node used three times the release's CPU, and each machine's tunnel was 80% busy. Spares are most of that. But they are also what hides a slow machine and a kill.
+
+## What a node sends
+
+These are 798 simulated nodes with three runners and a view three exchanges deep, for each node and epoch of about 190 ms (`EpochCostTest`, with a count by kind).
+
+| kind | messages | frames |
+|---|---|---|
+| rows, between relays | 20.2 | 20.1 |
+| rows, up to a relay, with the word to the spares | 9.6 | 7.6 |
+| rows, down from a relay | 5.9 | 5.8 |
+| the log: records, acknowledgments and commits | 8.0 | 6.7 |
+| guests and hosts | 7.2 | 6.5 |
+| spares' progress, calls, pings and the rest | 5.0 | 4.7 |
+
+So two thirds of the frames are rows, and their number goes with the runners. The bytes do too. One compressed copy of an event's rows is 115 bytes: 24 for the write, 64 for the two largest exchanges, 19 for the others, and 8 for the feeds.
+
+**A better codec would not help.** We took apart the 86 lanes of a recording, column by column. The large ones are ids, amounts and times, which are packed to within a few bits of what they hold. Only marks and a few outlying times are left, for perhaps a sixth.
+
+## The options
+
+Nine real nodes with TLS, on four cores, ran the full set at 9,000 events/s, while the number of runners took turns of 12 s. Answers were right. With three the cores were full, so that row includes many hedges, and the waits say little.
+
+| runners | copies of a row | bytes an event | packets a second for a node | CPU without the compilers, ms a second | result p50, p99, ms |
+|---|---|---|---|---|---|
+| 3 | 9 | 2,259 | 667 | 306 | 470, 711 |
+| 2 | 6 | 1,404 | 563 | 209 | 300, 624 |
+| 1 | 3 | 783 | 476 | 161 | 229, 396 |
+
+A kill of 5% takes all of some shard's runners in 3% of the draws with three, in half of them with two, and always with one. Results then wait for a replay from the last checkpoint.
+
+| way to run fewer | verdict |
+|---|---|
+| The roster names fewer spares | Argued. With a tenth of the machines slow, both runners of about three shards would be slow for good |
+| **The second spare rests while the first keeps up with the owner** | Built, as `-Ddunlin.runners`. It starts by itself when the first lags, rests, dies or inherits, and then stays |
+
+A resting spare told all its neighbours so every 3 s, which is 111 frames among 800 nodes. It now waits as long as it has rested, up to 20 s.
+
+## Checkpoints came in one burst
+
+A checkpoint's copies are 224 bytes an event, and `Spread` paced them by the node's own saves. A guest has none, so all 532 guests copied at full speed, at the same moment.
+That is about 6.5 MB out of each machine every 2 s, or 150 ms of its tunnel. We found it by reading the code. Now each guest waits for its turn within 0.6 s, and takes as long again to copy. A checkpoint is safe up to 1.2 s later for that.
+
+Spares could save their own checkpoints and copy nothing. But encoding takes an owner about 45 ms a second at the full rate, going by the nine nodes' profile, and we put a copy at 20.
