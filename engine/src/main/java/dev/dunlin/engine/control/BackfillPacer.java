@@ -434,8 +434,8 @@ final class BackfillPacer {
     double extraMillis = budget.extraMillis((double) millis);
     step.addedMillis = millis - lastOrdinaryMillis;
     double cost = extraMillis / allowedMillis();
-    scale = adjusted(step.scale, cost);
-    amplifiedScale = Math.clamp(adjusted(amplifiedScale, cost), AMPLIFIED_SCALE_MIN, SCALE_MAX);
+    scale = StepBudget.resized(step.scale, cost);
+    amplifiedScale = Math.clamp(StepBudget.resized(amplifiedScale, cost), AMPLIFIED_SCALE_MIN, SCALE_MAX);
     double waitedMillis = (double) (clock.nowMillis() - step.loggedAtMillis) - extraMillis;
     mayOverlap = cost <= 2 && !isWary && waitedMillis >= OVERLAP_MILLIS_MIN;
   }
@@ -443,10 +443,5 @@ final class BackfillPacer {
   private double allowedMillis() {
     boolean isQuiet = clock.nowMillis() - lastInputAtMillis >= QUIET_MILLIS;
     return (isQuiet ? QUIET_FACTOR : 1) * budget.allowedMillis((double) epochMillis);
-  }
-
-  /** {@code cost} is the time that a step has added, as a share of what it may add. */
-  private static double adjusted(double scale, double cost) {
-    return scale / Math.clamp(cost, 0.25, 2);
   }
 }

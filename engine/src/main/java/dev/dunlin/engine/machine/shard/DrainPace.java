@@ -65,8 +65,7 @@ final class DrainPace {
           Math.max(
               budget.extraMillis(millis) / budget.allowedMillis(ordinaryOpenMillis),
               (double) (handledBytes - epoch.handledBytes()) * PASS_PART / (double) passBytesMax);
-      double growth = !mayGrow ? 1 / GROWTH : cost * GROWTH <= 1 ? GROWTH : 1;
-      factor = Math.clamp(factor * (cost > 1 ? 0.5 : growth), 1, FACTOR_MAX);
+      factor = Math.clamp(StepBudget.resized(factor, mayGrow ? cost : GROWTH), 1, FACTOR_MAX);
     }
   }
 }

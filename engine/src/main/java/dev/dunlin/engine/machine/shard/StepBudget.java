@@ -41,6 +41,11 @@ public final class StepBudget {
     return millis - usualMillis;
   }
 
+  /** The next step's size. {@code cost} is what the last has added, as a share of its allowance. */
+  public static double resized(double size, double cost) {
+    return size / Math.clamp(cost, 0.25, 2);
+  }
+
   /** What a step may add, where epochs stay open for so long. */
   public double allowedMillis(double openMillis) {
     return Math.clamp(
