@@ -78,8 +78,8 @@ final class SealPauses {
     if (cluster.epochCatalog().catalog() != searched) {
       searched = cluster.epochCatalog().catalog();
       List<StagingTable> stagingTables = StagingTable.allIn(searched);
-      moving = targets(stagingTables, StagingTable::hidesVersions);
-      coming = targets(stagingTables, stagingTable -> !stagingTable.isCommitted());
+      moving = StagingTable.targets(stagingTables, StagingTable::hidesVersions);
+      coming = StagingTable.targets(stagingTables, stagingTable -> !stagingTable.isCommitted());
     }
     pauses.entrySet().removeIf(entry -> ends(entry.getKey(), entry.getValue(), nowMillis));
     if (!moving.isEmpty() && !coming.isEmpty()) {
@@ -143,13 +143,5 @@ final class SealPauses {
     }
     database.stagedNames().release(pause.name);
     return true;
-  }
-
-  private static Set<RelationId> targets(
-      List<StagingTable> stagingTables, Predicate<StagingTable> test) {
-    return stagingTables.stream()
-        .filter(test)
-        .map(StagingTable::target)
-        .collect(Collectors.toSet());
   }
 }

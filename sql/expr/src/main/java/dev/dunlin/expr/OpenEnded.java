@@ -13,27 +13,7 @@ public final class OpenEnded {
       Set.of("^", "power", "pow", "exp", "ln", "log", "log10", "sqrt");
 
   /** These compare values, or give one of them as it is. */
-  private static final Set<String> CHOOSING =
-      Set.of(
-          Ops.EQUAL,
-          Ops.NOT_EQUAL,
-          Ops.LESS,
-          Ops.LESS_OR_EQUAL,
-          Ops.GREATER,
-          Ops.GREATER_OR_EQUAL,
-          Ops.NOT_DISTINCT,
-          Ops.IS_NULL,
-          Ops.IS_ERROR,
-          Ops.UNLESS_ERROR,
-          Ops.MASKED,
-          Ops.IN,
-          Ops.CASE,
-          Ops.COALESCE,
-          Ops.NULLIF,
-          Ops.GREATEST,
-          Ops.LEAST,
-          Ops.CAST,
-          Ops.CANONICAL);
+  private static final Set<String> CHOOSING = Ops.choosingAnd(Ops.IS_ERROR, Ops.UNLESS_ERROR, Ops.MASKED, Ops.GREATEST, Ops.LEAST, Ops.CAST);
 
   private OpenEnded() {}
 

@@ -2,7 +2,10 @@ package dev.dunlin.expr;
 
 import dev.dunlin.core.Type;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The names of the calls that planners build or look inside. Plans are stored, so names are fixed.
@@ -79,7 +82,14 @@ public final class Ops {
   /** Only in a column's default: its argument, which keeps the time zone of the table's author. */
   public static final String AS_DEFINED = "as_defined";
 
+  private static final List<String> CHOOSING = List.of(EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, NOT_DISTINCT, IS_NULL, IN, CASE, COALESCE, NULLIF, CANONICAL);
+
   private Ops() {}
+
+  /** The calls that only compare their arguments or give one of them, and these others. */
+  public static Set<String> choosingAnd(String... others) {
+    return Stream.concat(CHOOSING.stream(), Stream.of(others)).collect(Collectors.toUnmodifiableSet());
+  }
 
   /** The conditions that must all hold for this one to hold. */
   public static List<Expr> conjuncts(Expr condition) {

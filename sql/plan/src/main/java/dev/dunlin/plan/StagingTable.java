@@ -11,6 +11,9 @@ import dev.dunlin.expr.Expr;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -60,6 +63,11 @@ public record StagingTable(
                       ending.group(2) != null))
               : Optional.empty();
         });
+  }
+
+  /** The tables that are written by those of some stages that pass a test. */
+  public static Set<RelationId> targets(List<StagingTable> stages, Predicate<StagingTable> test) {
+    return stages.stream().filter(test).map(StagingTable::target).collect(Collectors.toSet());
   }
 
   public static List<StagingTable> allIn(Catalog catalog) {

@@ -131,12 +131,12 @@ public final class PartialVersions {
   PartialVersions after(
       CatalogVersion before, CatalogVersion catalog, Set<RelationId> hidden, long epoch) {
     List<StagingTable> stagingTables = StagingTable.allIn(catalog);
-    Set<RelationId> mayBeHidden = new HashSet<>(targets(stagingTables, _ -> true));
+    Set<RelationId> mayBeHidden = new HashSet<>(StagingTable.targets(stagingTables, _ -> true));
     mayBeHidden.addAll(catalog.tablesToBeHidden());
     if (!catalog.level().isAtLeast(Level.V7) || (mayBeHidden.isEmpty() && overStages.isEmpty())) {
       return this;
     }
-    Set<RelationId> moving = targets(stagingTables, StagingTable::hidesVersions);
+    Set<RelationId> moving = StagingTable.targets(stagingTables, StagingTable::hidesVersions);
     List<Span> next = new ArrayList<>(spans);
     Set<RelationId> read = new HashSet<>();
     // Writes that waited behind a commit may move some of its rows in the commit's own epoch.
@@ -158,14 +158,6 @@ public final class PartialVersions {
       Collection<RelationId> origins, CatalogVersion catalog, Set<RelationId> read) {
     origins.forEach(origin ->
         catalog.findByOrigin(origin).ifPresent(live -> catalog.addWithInputs(live.id(), read)));
-  }
-
-  private static Set<RelationId> targets(
-      List<StagingTable> stagingTables, Predicate<StagingTable> test) {
-    return stagingTables.stream()
-        .filter(test)
-        .map(StagingTable::target)
-        .collect(Collectors.toSet());
   }
 
   /** The origins of these tables, and of the views over them. */
