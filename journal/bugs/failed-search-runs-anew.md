@@ -18,6 +18,6 @@ The new test found the same gap for a `NOT NULL` or a `CHECK` on the rows that a
 
 **Cost.** Such an error waits for one more sync, and a named `INSERT` of a query checks its cells twice. A corrected statement under the same key now gets `22023`, as the guide has always said.
 
-**What is left.** An `UPDATE` or `DELETE` that is too large for one read registers before it reads its pages. By reading, a failure there makes the shards refuse all repeats, though perhaps with another error. That was not tested.
+**What is left.** An `UPDATE` or `DELETE` that is too large for one read registers before it reads its pages. After a failure there, the shards refuse all repeats, but with `22023` and not the first error. `LargeWritesTest` checks that they change nothing. To register later would let a stage begin under a name that may be another request's.
 
 **Test.** `FailedRepeatsTest.oneWhoseSearchHasFailedGetsThatErrorThoughTheRowIsCorrected`.

@@ -69,6 +69,26 @@ class LargeWritesTest {
   @TempDir Path folder;
 
   @Test
+  void aSearchThatFailsInItsPagesIsNotRunAnewByItsRepeats() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
+        Connection plain = cluster.connect(0);
+        Connection paging = withOnlyPages(cluster.database(1))) {
+      run(plain, "CREATE TABLE t (id INT PRIMARY KEY, d INT)");
+      run(plain, "INSERT INTO t SELECT i, i % 50 FROM generate_series(1, 99) i");
+      String write = "SET write_id = 'till:1'; DELETE FROM t WHERE 50 / d > 0";
+      assertThat(stateOf(paging, write)).isEqualTo("22012");
+      run(plain, "UPDATE t SET d = 1");
+
+      // The name was registered before the error, which is therefore not kept.
+      assertThat(stateOf(paging, write)).isIn("22012", "22023");
+      assertThat(stateOf(plain, write)).isIn("22012", "22023");
+      assertThat(rows(plain, "SELECT count(*) FROM t")).containsExactly("99");
+      run(paging, write.replace(":1", ":2"));
+      assertThat(rows(plain, "TABLE t")).isEmpty();
+    }
+  }
+
+  @Test
   void aRepeatThatFindsOtherKeysChangesNoRowTwice() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder, 3, new Layout(1, 32, false));
         Connection plain = cluster.connect(0);
@@ -786,6 +806,18 @@ class LargeWritesTest {
                             .read((Query) arguments[0], (long) arguments[1], (boolean) arguments[2])
                             .thenApply(LargeWritesTest::requireSmall)
                         : method.invoke(database, arguments));
+    return OneSession.connect(new ClientServer(limited, new Memory(2L << 30, () -> false)));
+  }
+
+  private static Connection withOnlyPages(Database database) throws Exception {
+    Database limited =
+        new ForwardingDatabase(database) {
+          @Override
+          public CompletableFuture<Answer> read(Query query, long versionMin, boolean latest) {
+            return CompletableFuture.failedFuture(
+                new SqlException(SqlState.LIMIT_EXCEEDED, "the result is too large"));
+          }
+        };
     return OneSession.connect(new ClientServer(limited, new Memory(2L << 30, () -> false)));
   }
 
