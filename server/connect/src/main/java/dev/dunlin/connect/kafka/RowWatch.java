@@ -6,6 +6,8 @@ import dev.dunlin.connect.upstream.Finding;
 import dev.dunlin.connect.upstream.UpstreamDatabase;
 import dev.dunlin.connect.upstream.UpstreamRows;
 import dev.dunlin.connect.upstream.UpstreamTable;
+import dev.dunlin.core.SqlException;
+import dev.dunlin.core.SqlState;
 import dev.dunlin.plan.Relation;
 import dev.dunlin.plan.connect.Connector;
 import dev.dunlin.plan.connect.ConnectorTables;
@@ -58,9 +60,12 @@ final class RowWatch {
           .orElse(Map.of(Option.COMPARISON_DUE, ""));
     } else if (running.state() == Future.State.FAILED) {
       shift.checkRunning();
+      Throwable failure = running.exceptionNow();
       noteObstacle(
-          Outcomes.describe(running.exceptionNow(), source),
-          "Its user needs SELECT on that table, and BYPASSRLS if that has a policy.");
+          Outcomes.describe(failure, source),
+          failure instanceof SqlException own && own.state().equals(SqlState.UNAVAILABLE)
+              ? "It tries again by itself."
+              : "Its user needs SELECT on that table, and BYPASSRLS if that has a policy.");
       running = null;
       startAtMillis = Shift.nowMillis() + RETRY_MILLIS;
     }

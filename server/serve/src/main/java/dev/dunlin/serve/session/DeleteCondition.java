@@ -17,7 +17,19 @@ import java.util.Set;
  */
 final class DeleteCondition {
   /** The calls that take no longer than reading their arguments, whatever the types. */
-  private static final Set<String> CHEAP = Ops.choosingAnd(Ops.AND, Ops.OR, Ops.NOT, "length", "octet_length", "starts_with", "lower", "upper", "substr", "left", "right");
+  private static final Set<String> CHEAP =
+      Ops.choosingAnd(
+          Ops.AND,
+          Ops.OR,
+          Ops.NOT,
+          "length",
+          "octet_length",
+          "starts_with",
+          "lower",
+          "upper",
+          "substr",
+          "left",
+          "right");
 
   /** These take as long as reading their first argument once for each character of the others. */
   private static final Set<String> MATCHING =
