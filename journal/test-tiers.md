@@ -87,3 +87,19 @@ A second whole run, at a load of up to 360, failed eight Python cases. These fil
 
 Two older ones stay in. `connectors_resume_over_the_upgrade` could not reach Kafka once, and the copy of `transaction_timeout_stops_the_copy` had not ended in time in both runs.
 All six passed once afterwards, alone on a quiet machine. A whole run with no other work took 20 minutes.
+
+### Their causes
+
+They were run again on four cores beside 28 busy loops, four at a time. Only `family_is_crowded` failed. The logs of the earlier failures are gone, so the other causes come from their messages and the code.
+
+| test | cause | change | in CI |
+|---|---|---|---|
+| `first_snapshot_of_a_tree_stalls` | The product. Its first try always failed, and the next waited nine times as long as that had taken | [Fixed](bugs/first-snapshot-of-a-tree-stalls.md). The test now fails at any stall | yes |
+| `killed_within_a_transaction` | The rig repeated a `CREATE SOURCE` that was in doubt, and met its own source | It says `IF NOT EXISTS`. Any definition of a set-up may now meet its own first try | yes |
+| `upgrade_forgets_a_named_definition` | Its repeat waits for several builds of 200 steps, and the 90 s asserted their speed. Under those loops the test takes 279 s | It waits 480 s | yes |
+| `family_is_crowded` | The statement's check gives PostgreSQL 5 s to connect. Past that, the test gives six sources 60 s to catch up, and under those loops they were half done | The set-up repeats the statement. The 60 s assert a speed | no |
+| `avro_sink_outgrows_its_schema` | Not known. It gives a new broker and its sink 60 s for the first record | none | no |
+| `old_commits_repeat_returns_other_columns` | Not known. A node that ends with no word was probably killed from outside | none | no |
+
+That showed two more faults. At any error of `CREATE SOURCE`, the set-up made the source again with `unchecked = 'transactions'`, which is the very check that five tests are about. That was for release 0.7, and is gone.
+And a source whose comparison of rows met an outage of its own cluster advised granting `SELECT` in PostgreSQL. It now says that it tries again.

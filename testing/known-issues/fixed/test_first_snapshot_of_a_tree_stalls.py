@@ -1,6 +1,5 @@
 """A sink's empty table refers to itself. A first snapshot that satisfies the foreign key must arrive at the first try."""
 
-import pytest
 from rig import expect, until
 from scenes.pair import Pair
 
@@ -18,7 +17,6 @@ def run(cluster, count):
     expect(pair.agree(*counts), f"the sink shows {pair.state('k')}")
 
 
-@pytest.mark.race
 def test(cluster):
     run(cluster, 20_000)
 

@@ -3,14 +3,12 @@
 import json
 import time
 
-import pytest
 from rig import expect, spawn, until
 from scenes.bank import Bank
 
 TOTAL = "SELECT (SELECT sum(balance) FROM a), (SELECT sum(balance) FROM b)"
 
 
-@pytest.mark.race
 def test(cluster, debezium):
     bank = Bank(cluster, debezium, ("a", "b", "c"))
     bank.follow("a")

@@ -3,7 +3,6 @@
 import signal
 import time
 
-import pytest
 from rig import expect, spawn, until
 from rig.releases import released_launcher
 
@@ -44,7 +43,6 @@ def repeat_across_a_stop(cluster, first_launcher):
     expect(is_right, f"the repeats give {answers}, and the view has {sums} after {texts}")
 
 
-@pytest.mark.race
 def test(cluster):
     repeat_across_a_stop(cluster, released_launcher("5074c773"))
 

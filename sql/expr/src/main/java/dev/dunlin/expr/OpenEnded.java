@@ -13,7 +13,9 @@ public final class OpenEnded {
       Set.of("^", "power", "pow", "exp", "ln", "log", "log10", "sqrt");
 
   /** These compare values, or give one of them as it is. */
-  private static final Set<String> CHOOSING = Ops.choosingAnd(Ops.IS_ERROR, Ops.UNLESS_ERROR, Ops.MASKED, Ops.GREATEST, Ops.LEAST, Ops.CAST);
+  private static final Set<String> CHOOSING =
+      Ops.choosingAnd(
+          Ops.IS_ERROR, Ops.UNLESS_ERROR, Ops.MASKED, Ops.GREATEST, Ops.LEAST, Ops.CAST);
 
   private OpenEnded() {}
 

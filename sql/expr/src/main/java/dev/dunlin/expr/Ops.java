@@ -82,13 +82,28 @@ public final class Ops {
   /** Only in a column's default: its argument, which keeps the time zone of the table's author. */
   public static final String AS_DEFINED = "as_defined";
 
-  private static final List<String> CHOOSING = List.of(EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, NOT_DISTINCT, IS_NULL, IN, CASE, COALESCE, NULLIF, CANONICAL);
+  private static final List<String> CHOOSING =
+      List.of(
+          EQUAL,
+          NOT_EQUAL,
+          LESS,
+          LESS_OR_EQUAL,
+          GREATER,
+          GREATER_OR_EQUAL,
+          NOT_DISTINCT,
+          IS_NULL,
+          IN,
+          CASE,
+          COALESCE,
+          NULLIF,
+          CANONICAL);
 
   private Ops() {}
 
   /** The calls that only compare their arguments or give one of them, and these others. */
   public static Set<String> choosingAnd(String... others) {
-    return Stream.concat(CHOOSING.stream(), Stream.of(others)).collect(Collectors.toUnmodifiableSet());
+    return Stream.concat(CHOOSING.stream(), Stream.of(others))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** The conditions that must all hold for this one to hold. */

@@ -27,7 +27,28 @@ public final class TypedOperations {
   /**
    * These give the same value for whole numbers, whichever type holds them. No other is trusted.
    */
-  private static final Set<String> BY_VALUE = Ops.choosingAnd("+", "-", "*", "%", "mod", "abs", Ops.GREATEST, Ops.LEAST, Ops.CAST, Ops.IS_ERROR, Ops.UNLESS_ERROR, Ops.MASKED, Ops.AT_MOST_ONE, "concat", "concat_ws", "format", "to_char", "to_jsonb", "jsonb_build_object", "jsonb_build_array");
+  private static final Set<String> BY_VALUE =
+      Ops.choosingAnd(
+          "+",
+          "-",
+          "*",
+          "%",
+          "mod",
+          "abs",
+          Ops.GREATEST,
+          Ops.LEAST,
+          Ops.CAST,
+          Ops.IS_ERROR,
+          Ops.UNLESS_ERROR,
+          Ops.MASKED,
+          Ops.AT_MOST_ONE,
+          "concat",
+          "concat_ws",
+          "format",
+          "to_char",
+          "to_jsonb",
+          "jsonb_build_object",
+          "jsonb_build_array");
 
   private record Operation(String name, List<Type.Kind> arguments) {}
 
