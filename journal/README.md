@@ -207,6 +207,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [guards-against-repeated-moves](guards-against-repeated-moves.md) | What keeps hand-overs from feeding on themselves | |
 | [an-owner-that-has-lost-a-round](an-owner-that-has-lost-a-round.md) | A hand-over in place of a routing term | |
 | [what-a-routing-term-waits-for](what-a-routing-term-waits-for.md) | Why spares had made routing terms slow | |
+| [stalls-among-800-nodes](stalls-among-800-nodes.md) | The slowest close, a snapshot of the catalog, and rests during a catch-up | |
 | [memory-accounts](memory-accounts.md) | One tree counts the heap, and each user keeps its own rule | |
 | [spare-time](spare-time.md) | Long work in the time that the stream leaves | |
 

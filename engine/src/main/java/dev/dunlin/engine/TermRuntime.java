@@ -167,7 +167,7 @@ final class TermRuntime implements LocalShards.Listener {
             environment.calendar(),
             parts.resourcePressure(),
             parts.straggling(),
-            new Takeovers(parts.log(), seat.self, localShards),
+            new Takeovers(parts.log(), seat.self, localShards, seat.roster.shards().size()),
             new Timeline(seat.roster.number(), eventLoop, observer::log));
     spare = parts.replicas().spare().orElse(null);
     if (spare == null) {

@@ -120,7 +120,12 @@ public final class CatalogHistory {
    * time that it plans them.
    */
   public boolean isDueForCatalogSnapshot() {
-    boolean hasSettled = current - lastLastingEpoch > SETTLED_EPOCHS;
+    return isDueForCatalogSnapshot(SETTLED_EPOCHS);
+  }
+
+  /** The same, if definitions count as having stopped after so many epochs. */
+  public boolean isDueForCatalogSnapshot(long settledEpochs) {
+    boolean hasSettled = current - lastLastingEpoch > settledEpochs;
     return lastingBytes
         > Math.max(catalogSnapshotBytesMin, catalogSnapshotBytes) / (hasSettled ? SETTLED_PART : 1);
   }

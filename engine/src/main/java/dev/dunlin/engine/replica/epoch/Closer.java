@@ -29,6 +29,8 @@ public final class Closer {
 
   private static final long TRICKLE_MILLIS = 500;
 
+  private static final long LULL_SETTLED_EPOCHS = 10;
+
   private final Ring ring;
   private final LocalShards localShards;
   private final CatalogHistory catalogHistory;
@@ -183,11 +185,22 @@ public final class Closer {
     double turn = (double) ring.indexOf(first.first()) / ring.roster().shards().size();
     if (leads(first.id()) && !catalogHistory.hasUnsafeCut() && pace.isCutDue(turn)) {
       pace.cutCalled();
-      if (catalogHistory.isDueForCatalogSnapshot()) {
+      if (isDueForCatalogSnapshot()) {
         log.append(first.id(), ControlRecords.toLog(first, new Command.CatalogSnapshot().encode()));
       }
       log.append(first.id(), ControlRecords.toLog(first, new Command.Cut().encode()));
     }
+  }
+
+  /**
+   * No epoch closes while the nodes write one, and in a large cluster the slowest needs seconds. So
+   * there one that can wait is taken in a lull. See journal/stalls-among-800-nodes.md.
+   */
+  private boolean isDueForCatalogSnapshot() {
+    return ring.roster().hasGuests()
+        ? catalogHistory.isDueForCatalogSnapshot(
+            writeRoute.isBusyIn(catalogHistory.current()) ? Long.MAX_VALUE : LULL_SETTLED_EPOCHS)
+        : catalogHistory.isDueForCatalogSnapshot();
   }
 
   /** Short epochs are of no use if even the tables cannot keep up with them. */

@@ -578,7 +578,10 @@ public final class Epochs {
       dueAtMillis = Math.min(dueAtMillis, closer.closeIfDue(finished()));
     }
     return canStandIn()
-        ? Math.min(dueAtMillis, takeovers.advanceAsSpare(own.shard(), pace.nowMillis()))
+        ? Math.min(
+            dueAtMillis,
+            takeovers.advanceAsSpare(
+                own.shard(), spares.finished(own.shard().id()) == 0, pace.nowMillis()))
         : dueAtMillis;
   }
 

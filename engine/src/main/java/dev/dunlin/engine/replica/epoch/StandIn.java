@@ -26,6 +26,13 @@ final class StandIn {
    */
   private static final long PATIENCE_OVER_TAKEOVER = 3;
 
+  /**
+   * Among so many shards some close is late in every epoch. A needless takeover then delays
+   * nothing, and the most patient spare sets every epoch's length. So it waits only as long as one
+   * takes.
+   */
+  private static final int MANY_SHARDS = 16;
+
   /** The usual delay is the longest of so many epochs, but for a few. */
   private static final int TIMED_EPOCHS = 32;
 
@@ -44,6 +51,7 @@ final class StandIn {
 
   private final InputLog log;
   private final NodeId self;
+  private final long patienceOverTakeover;
   private final long[] delaysMillis = new long[TIMED_EPOCHS];
   private double patienceMillis = PATIENCE_MILLIS_MIN;
 
@@ -65,7 +73,8 @@ final class StandIn {
   private long turnAtMillis;
   private long busyMoment;
 
-  StandIn(InputLog log, NodeId self) {
+  StandIn(InputLog log, NodeId self, int shardCount) {
+    patienceOverTakeover = shardCount >= MANY_SHARDS ? 1 : PATIENCE_OVER_TAKEOVER;
     this.log = log;
     this.self = self;
   }
@@ -84,11 +93,11 @@ final class StandIn {
             PATIENCE_MILLIS_MIN,
             Math.min(
                 PATIENCE_OVER_USUAL * (double) usualMillis,
-                (double) (PATIENCE_OVER_TAKEOVER * takeoverMillis)));
+                (double) (patienceOverTakeover * takeoverMillis)));
   }
 
   /** Call while the cluster waits for this close. Says when to call again. */
-  long await(Shard shard, long epoch, long nowMillis) {
+  long await(Shard shard, boolean isOnlySpare, long epoch, long nowMillis) {
     if (epoch != awaited) {
       awaited = epoch;
       waitedMillis = 0;
@@ -107,7 +116,8 @@ final class StandIn {
     long leftMillis =
         excusedMillis
             + Math.round(
-                Math.scalb(patienceMillis, claimCount) * (isSecond(shard) ? SECOND_FACTOR : 1))
+                Math.scalb(patienceMillis, claimCount)
+                    * (!isOnlySpare && isSecond(shard) ? SECOND_FACTOR : 1))
             - waitedMillis;
     if (leftMillis <= 0 && log.takeOver(shard.id())) {
       claimedAfterMillis = OptionalLong.of(claimedAfterMillis.orElse(waitedMillis));

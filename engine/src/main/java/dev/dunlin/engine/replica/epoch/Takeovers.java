@@ -33,11 +33,11 @@ public final class Takeovers {
   /** The same of a spare's own shard. */
   private long closedHere;
 
-  public Takeovers(InputLog log, NodeId self, LocalShards localShards) {
+  public Takeovers(InputLog log, NodeId self, LocalShards localShards, int shardCount) {
     this.log = log;
     this.self = self;
     this.localShards = localShards;
-    standIn = new StandIn(log, self);
+    standIn = new StandIn(log, self, shardCount);
   }
 
   /** Whether this node owns a shard whose spares keep having to close the epochs for it. */
@@ -57,10 +57,10 @@ public final class Takeovers {
   }
 
   /** For a spare that could send all its shard's parts. Says when to call again. */
-  long advanceAsSpare(Shard shard, long nowMillis) {
+  long advanceAsSpare(Shard shard, boolean isOnlySpare, long nowMillis) {
     long current = localShards.catalogHistory().current();
     return closedElsewhere >= current && closedHere == current - 1
-        ? standIn.await(shard, current, nowMillis)
+        ? standIn.await(shard, isOnlySpare, current, nowMillis)
         : Long.MAX_VALUE;
   }
 

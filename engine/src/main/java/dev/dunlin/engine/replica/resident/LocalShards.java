@@ -71,6 +71,8 @@ public final class LocalShards {
    */
   private static final int ONE_STANDBY_MEMBERS_MAX = 128;
 
+  private static final long SLOW_PLANNING_MILLIS = 600;
+
   /** Whoever streams the owned shards' steps to their migration replicas. */
   public interface Tap {
     void took(LocalShard localShard, Step step);
@@ -146,13 +148,30 @@ public final class LocalShards {
    */
   public boolean tryCloseEpoch(List<Bytes> notices, Runnable retry) {
     Step barrier = new Step.Barrier(catalogHistory.current(), notices);
+    long sinceMillis = eventLoop.nowMillis();
     return planning.tryClose(
         notices,
         () -> {
+          logIfSlow(notices, eventLoop.nowMillis() - sinceMillis);
           owned.forEach(localShard -> requireNonNull(tap).took(localShard, barrier));
           shadowsCanGoOn.run();
         },
         retry);
+  }
+
+  private void logIfSlow(List<Bytes> notices, long millis) {
+    if (millis >= SLOW_PLANNING_MILLIS && !owned.isEmpty()) {
+      long epoch = catalogHistory.current();
+      observer.log(
+          "epoch %d waited %d ms here for %d control records%s"
+              .formatted(
+                  epoch,
+                  millis,
+                  notices.size(),
+                  catalogHistory.epochCatalog().recapped() == epoch
+                      ? ", and a snapshot of the catalog"
+                      : ""));
+    }
   }
 
   /** The same for the one who runs the shards, whose next turn then comes by itself. */

@@ -1,0 +1,41 @@
+# Stalls among 800 nodes
+
+These come from the logs and the [trace](a-round-hop-by-hop.md) of one run of `949899dbe`, on 200 machines of four cores.
+
+## The slowest close
+
+Half of the closes were committed 25 ms after the first began, and 90% after 53. But the barrier came after 196 ms, and its three hops took 15. In 22 traced epochs, the last three shards nearly always had an owner that had closed late or heard its keepers late, most of them on machines with 20 to 58% stolen.
+Their spares had learnt to be patient: 1.5 times the usual delay, up to three times a takeover of 40 to 90 ms. So those owners were seldom deposed, and never often enough to hand over.
+
+That bound was [chosen among ten shards](slow-machines.md#late-closes), where a needless takeover showed. Among hundreds, some close is late in every epoch anyway.
+
+| 48 simulated nodes, two machines with 50 and 58% stolen and links that stall for 30 to 150 ms | median, ms | p99 | takeovers a second |
+|---|---|---|---|
+| at most three times a takeover | 227 | 442 | 11 |
+| **at most once** | **192** | **357** | 11 |
+
+These are means over ten stretches of 2 s, in one seed. The second rule now holds from 16 shards on. A shard's only running spare also no longer waits for the turn of one that rests, which was not timed.
+
+## 14 s with no fault
+
+After the barrier of epoch 523, no owner closed the next for 1.4 s, half needed 2.5 s, and the last 4.8. Event loops and workers ran as usual meanwhile, and the collectors had twice their usual work. So every node was applying that barrier's control records on another thread.
+No log said which. The likeliest is the snapshot of the catalog, which comes once, 100 epochs after the last definition or move. It takes 150 ms with 3,000 views on a quiet machine, in code that has been compiled.
+
+The next epochs held 5 s of load each, and took 5 s. So a stall of 4 s became one of 14.
+
+With spares, such a snapshot is now taken after 10 quiet epochs, and only while no bulk writes come. Owners log a wait of 600 ms for control records, and whether a snapshot was among them.
+**A cluster that never has a lull still stalls,** once its definitions since the last snapshot pass 4 MiB and that snapshot's size. Until then its nodes start more slowly. Writing the snapshot beside the epochs would need a planner that can be read while it changes, and was not built.
+
+## Catching up
+
+We expected that a backlog feeds itself through rests and hand-overs, since runners drift apart by seconds while they work it off. In the simulator it does not. All runners of one shard of 16 stood still for 16 s, on machines with 15 to 45% stolen.
+
+| | spares that rested | p99 in the last 2 s of the catch-up, ms | writes refused |
+|---|---|---|---|
+| **as it was** | 7 of 32 | 2,582 | 2,048 |
+| a lag that the backlog explains rests no spare (`90a2735a9`, parked) | 0 | 3,137 | 3,234 |
+
+Both were level 8 s after the stall. A spare that rests gives its machine's other runners the CPU that they need. So only hand-overs discount the lag of the shard's quickest runner, and no simulation has shown that they need to.
+The refusals come because the checkpoint was 22 s late by then.
+
+Bounding the backlog that is let in was argued, and not built. A write's wait counts from when it was planned, so one that is held back is no less late.
