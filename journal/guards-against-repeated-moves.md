@@ -9,7 +9,7 @@ That is the least gap between routine rosters there, so they never stopped.
 
 | guard | the older rule | now |
 |---|---|---|
-| no request while rosters follow each other | 20 s after any roster | Each roster starts the 8 s of evidence again |
+| no request while rosters follow each other | 20 s after any roster | 8 s after any roster |
 | none while many views are planned | more than five new relations in a second | the same |
 | a mark lasts longer at each repeat | 5, 20 and 60 minutes | 10 s, and then the same |
 

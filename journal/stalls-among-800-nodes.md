@@ -5,7 +5,7 @@ These come from the logs and the [trace](a-round-hop-by-hop.md) of one run of `9
 ## The slowest close
 
 Half of the closes were committed 25 ms after the first began, and 90% after 53. But the barrier came after 196 ms, and its three hops took 15. In 22 traced epochs, the last three shards nearly always had an owner that had closed late or heard its keepers late, most of them on machines with 20 to 58% stolen.
-Their spares had learnt to be patient: 1.5 times the usual delay, up to three times a takeover of 40 to 90 ms. So those owners were seldom deposed, and never often enough to hand over.
+Their spares had learnt to be patient: 1.5 times the usual delay, up to three times a takeover. So those owners were seldom deposed, and never often enough to hand over.
 
 That bound was [chosen among ten shards](slow-machines.md#late-closes), where a needless takeover showed. Among hundreds, some close is late in every epoch anyway.
 
@@ -19,7 +19,7 @@ These are means over ten stretches of 2 s, in one seed. The second rule now hold
 ## 14 s with no fault
 
 After the barrier of epoch 523, no owner closed the next for 1.4 s, half needed 2.5 s, and the last 4.8. Event loops and workers ran as usual meanwhile, and the collectors had twice their usual work. So every node was applying that barrier's control records on another thread.
-No log said which. The likeliest is the snapshot of the catalog, which comes once, 100 epochs after the last definition or move. It takes 150 ms with 3,000 views on a quiet machine, in code that has been compiled.
+No log said which. The likeliest is the snapshot of the catalog, which comes once, 100 epochs after the last definition or move. It takes 150 ms with 3,000 views on a quiet machine.
 
 The next epochs held 5 s of load each, and took 5 s. So a stall of 4 s became one of 14.
 
@@ -35,7 +35,7 @@ We expected that a backlog feeds itself through rests and hand-overs, since runn
 | **as it was** | 7 of 32 | 2,582 | 2,048 |
 | a lag that the backlog explains rests no spare (`90a2735a9`, parked) | 0 | 3,137 | 3,234 |
 
-Both were level 8 s after the stall. A spare that rests gives its machine's other runners the CPU that they need. So only hand-overs discount the lag of the shard's quickest runner, and no simulation has shown that they need to.
+Both were level 8 to 10 s after the stall. A spare that rests gives its machine's other runners the CPU that they need. So only hand-overs discount the lag of the shard's quickest runner, and no simulation has shown that they need to.
 The refusals come because the checkpoint was 22 s late by then.
 
 Bounding the backlog that is let in was argued, and not built. A write's wait counts from when it was planned, so one that is held back is no less late.

@@ -6,9 +6,9 @@ package dev.dunlin.engine.waits;
  * a shortage that all share moves nothing. Results do not wait for such an owner, but reads,
  * commits and checkpoints do.
  *
- * <p>Each move costs rosters and leaves a cold spare, which makes other owners look worse. So only
- * time in which the cluster is calm counts against an owner, and a node that is marked again stays
- * so for longer. See journal/guards-against-repeated-moves.md.
+ * <p>Each move costs rosters and leaves a cold spare, which makes other owners look worse. So an
+ * owner asks only while the cluster is calm, and a node that is marked again stays so for longer.
+ * See journal/guards-against-repeated-moves.md.
  */
 public final class Starvation {
   /** Longer than it takes the spares on a crowded machine to rest, which is the cheaper cure. */
@@ -72,8 +72,11 @@ public final class Starvation {
   private Reading last = new Reading(0, Race.NONE, 0, 0, false);
   private Reading beforePlanning = last;
 
-  /** The calm time for which it has been outrun, less the time for which it has not. */
+  /** The time for which it has been outrun, less the time for which it has not. */
   private long debtMillis;
+
+  /** Since the last roster. */
+  private long calmMillis;
 
   private long dueAtMillis;
   private long markMillis = LINGER_MILLIS;
@@ -84,16 +87,21 @@ public final class Starvation {
   public boolean judge(Reading now) {
     long step = Math.clamp(now.nowMillis() - last.nowMillis(), 0, STEP_MILLIS_MAX);
     debtMillis = Math.clamp(debtMillis + (now.race().isLost() ? step : -step), 0, PATIENCE_MILLIS);
-    if (!isAsking && !isCalm(now)) {
+    if (!isAsking && now.relationCount() > beforePlanning.relationCount() + FEW_RELATIONS) {
       debtMillis = 0;
     }
+    calmMillis = now.roster() == last.roster() ? calmMillis + step : 0;
     last = now;
     if (now.nowMillis() - beforePlanning.nowMillis() >= PLANNING_MILLIS) {
       beforePlanning = now;
     }
 
     wasGranted |= isAsking && now.isMarked();
-    if (debtMillis == PATIENCE_MILLIS || now.race().equals(Race.OVER)) {
+    boolean mayAsk =
+        isAsking
+            || calmMillis >= PATIENCE_MILLIS
+            || now.race().leadMillis() >= LEAD_MILLIS_OF_HOPELESS;
+    if ((debtMillis == PATIENCE_MILLIS && mayAsk) || now.race().equals(Race.OVER)) {
       isAsking = true;
       dueAtMillis = now.nowMillis();
     } else if (now.nowMillis() - dueAtMillis >= (wasGranted ? markMillis : LINGER_MILLIS)) {
@@ -104,10 +112,5 @@ public final class Starvation {
       wasGranted = false;
     }
     return isAsking;
-  }
-
-  private boolean isCalm(Reading now) {
-    return now.relationCount() <= beforePlanning.relationCount() + FEW_RELATIONS
-        && (now.roster() == last.roster() || now.race().leadMillis() >= LEAD_MILLIS_OF_HOPELESS);
   }
 }

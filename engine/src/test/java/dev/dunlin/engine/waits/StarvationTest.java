@@ -86,7 +86,8 @@ class StarvationTest {
   @Test
   void anOwnerThatHoldsUpTheCheckpointsWaitsForNoRoster() {
     rosterGapMillis = 1_000;
-    assertThat(run(9, HOPELESS)).isTrue();
+    assertThat(run(8, OUTRUN)).isFalse();
+    assertThat(run(1, HOPELESS)).isTrue();
   }
 
   @Test
