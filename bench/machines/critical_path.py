@@ -119,7 +119,7 @@ def load(files: list[Machine]) -> dict[int, Epoch]:
     """The epochs that nearly all machines have, but for the first and the last, which may be cut."""
     counts = Counter(int(epoch) for machine in files for epoch in machine.seen["hops"])
     epochs = {}
-    for number in sorted(epoch for epoch, count in counts.items() if count >= 0.97 * len(files))[1:-1]:
+    for number in sorted(epoch for epoch, count in counts.items() if count >= 0.9 * len(files))[1:-1]:
         steps = []
         for machine in files:
             for node, (gaps, *columns) in machine.seen["hops"].get(str(number), {}).items():
