@@ -38,5 +38,5 @@ sealed interface EpochLength permits LengthByWork, LengthByLoad {
   void adjust(long shortages, long elapsedMillis);
 
   /** An epoch took this long from its close until this node had finished it. */
-  default void finishedIn(long millis) {}
+  void finishedIn(long millis);
 }

@@ -3,9 +3,12 @@ package dev.dunlin.engine.replica.epoch;
 import dev.dunlin.engine.machine.protocol.Shortage;
 
 /**
- * For a cluster with spares. There an epoch's time to finish is mostly travel and the wait for the
- * slowest machine, and a longer epoch shortens neither. So epochs grow only while most shards are
- * short of CPU, and settle at the length that keeps the median machine at its limit.
+ * For a cluster with spares. One slow machine holds nothing up there, so epochs grow while most
+ * shards are short of CPU, and settle at the length that keeps the median machine at its limit.
+ *
+ * <p>But among hundreds of shards, some have all their runners on machines that are full by then.
+ * Epochs queue at those, so each also lasts a part of the time that they take to finish. See
+ * journal/a-round-hop-by-hop.md.
  */
 final class LengthByLoad implements EpochLength {
   /**
@@ -19,6 +22,10 @@ final class LengthByLoad implements EpochLength {
 
   private static final double FALL_PER_MILLI = 0.0001;
 
+  /** So many epochs may usually be closed and unfinished at once. */
+  private static final long OVERLAPPING_EPOCHS = 2;
+
+  private final FinishTimes finishTimes = new FinishTimes();
   private final long leastMillis;
   private final long longestMillis;
   private double millis;
@@ -36,7 +43,8 @@ final class LengthByLoad implements EpochLength {
 
   @Override
   public long millis() {
-    return Math.round(millis);
+    return Math.clamp(
+        finishTimes.medianMillis() / OVERLAPPING_EPOCHS, Math.round(millis), longestMillis);
   }
 
   /** A shard has one thread, which may be full while cores are idle. */
@@ -53,5 +61,10 @@ final class LengthByLoad implements EpochLength {
             millis * StrictMath.exp((double) elapsedMillis * perMilli),
             (double) leastMillis,
             (double) longestMillis);
+  }
+
+  @Override
+  public void finishedIn(long finishMillis) {
+    finishTimes.add(finishMillis);
   }
 }

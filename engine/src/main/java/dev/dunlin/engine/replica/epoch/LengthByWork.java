@@ -1,7 +1,6 @@
 package dev.dunlin.engine.replica.epoch;
 
 import dev.dunlin.engine.machine.protocol.Shortage;
-import java.util.Arrays;
 
 /**
  * For a cluster with no spares, where every result waits for every node. An epoch stays open for a
@@ -23,12 +22,6 @@ final class LengthByWork implements EpochLength {
 
   private static final long FRESH_LENGTH_OVER_WORK_MAX = 2;
 
-  /**
-   * The time to finish is the median of so many. A checkpoint or a storm slows only a few, and
-   * longer epochs after those would help nothing.
-   */
-  private static final int TIMED_EPOCHS = 15;
-
   /** While CPU time is to spare, readers may keep the cluster in epochs for half of the time. */
   private static final double READER_LENGTH_OVER_WORK = 2;
 
@@ -46,9 +39,7 @@ final class LengthByWork implements EpochLength {
   /** How much longer still an epoch gets while CPU time is short. A large cluster's costs more. */
   private final long shortageMillis;
 
-  private final long[] finishMillis = new long[TIMED_EPOCHS];
-  private long finishedCount;
-  private long workMillis;
+  private final FinishTimes finishTimes = new FinishTimes();
 
   /** A new routing term may have a replay to do, which needs the cores. */
   private double lengthOverWork = LENGTH_OVER_WORK_MAX;
@@ -66,6 +57,7 @@ final class LengthByWork implements EpochLength {
 
   @Override
   public long millis() {
+    long workMillis = finishTimes.medianMillis();
     double shortage =
         (lengthOverWork - LENGTH_OVER_WORK_MIN) / (LENGTH_OVER_WORK_MAX - LENGTH_OVER_WORK_MIN);
     long millisMax = longestMillis + Math.round(shortage * (double) shortageMillis);
@@ -82,7 +74,8 @@ final class LengthByWork implements EpochLength {
   @Override
   public long millisForReader() {
     double multiple = READER_LENGTH_OVER_WORK * lengthOverWork / LENGTH_OVER_WORK_MIN;
-    return finishedCount == 0 || shortageMillis > 0
+    long workMillis = finishTimes.medianMillis();
+    return finishTimes.isEmpty() || shortageMillis > 0
         ? leastMillis
         : Math.clamp(Math.round(multiple * (double) workMillis), READER_MILLIS_MIN, leastMillis);
   }
@@ -105,9 +98,6 @@ final class LengthByWork implements EpochLength {
 
   @Override
   public void finishedIn(long millis) {
-    finishMillis[(int) (finishedCount++ % TIMED_EPOCHS)] = millis;
-    long[] sorted = Arrays.copyOf(finishMillis, (int) Math.min(finishedCount, TIMED_EPOCHS));
-    Arrays.sort(sorted);
-    workMillis = sorted[sorted.length / 2];
+    finishTimes.add(millis);
   }
 }

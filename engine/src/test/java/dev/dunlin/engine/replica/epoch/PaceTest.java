@@ -144,10 +144,22 @@ class PaceTest {
   }
 
   @Test
-  void amongSparesNeitherSlowVersionsNorOneBusyMachineLengthenEpochs() {
+  void amongSparesNeitherAFewSlowVersionsNorOneBusyMachineLengthenEpochs() {
     pace = paceOf(LARGE);
     machineLoad = 1;
-    assertThat(lengthAfter(20_000, 1, 400)).isEqualTo(Sizing.shortestEpochMillis(LARGE));
+    long least = Sizing.shortestEpochMillis(LARGE);
+    assertThat(lengthAfter(20_000, 1, 2 * least)).isEqualTo(least);
+    assertThat(lengthAfter(7 * 400, 1, 400)).isEqualTo(least);
+  }
+
+  @Test
+  void amongSparesAnEpochLastsHalfTheUsualTimeToFinishUpToALimit() {
+    pace = paceOf(LARGE);
+    long least = Sizing.shortestEpochMillis(LARGE);
+    assertThat(lengthAfter(10_000, 0.3, 4 * least)).isEqualTo(2 * least);
+    assertThat(lengthAfter(60_000, 0.3, 3_000))
+        .isEqualTo(least + EpochLength.GROWTH_MILLIS_MAX + Sizing.slackMillis(LARGE));
+    assertThat(lengthAfter(8 * least, 0.3, least)).isEqualTo(least);
   }
 
   @Test
