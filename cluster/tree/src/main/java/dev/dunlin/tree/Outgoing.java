@@ -29,6 +29,9 @@ final class Outgoing {
 
   private long bytes;
 
+  /** Whether another runner had sent the hop by the time that this one began to pack it. */
+  private boolean wasSentByMate;
+
   /** A runner that wants the message for its place. */
   record Fetcher(NodeId runner, int place) {}
 
@@ -64,7 +67,13 @@ final class Outgoing {
   Supplier<List<LaneRows>> takeRows() {
     Supplier<List<LaneRows>> taken = requireNonNull(rows);
     rows = null;
+    wasSentByMate = round.isSentByMate(stop);
     return taken;
+  }
+
+  /** Whether another runner has sent the hop while this one was packing it. */
+  boolean isOvertaken() {
+    return round.isSentByMate(stop) && !wasSentByMate;
   }
 
   /** It was not packed after all. */

@@ -84,7 +84,7 @@ final class Packer {
         outgoing.round.shrinkOwnTo(outgoing.encoded);
         listener.kept(outgoing.round);
       }
-      if (outgoing.fetchers.isEmpty()) {
+      if (outgoing.fetchers.isEmpty() && !outgoing.isOvertaken()) {
         sendToAll(stop, ways, messages);
       }
       for (Outgoing.Fetcher fetcher : outgoing.fetchers) {

@@ -115,6 +115,14 @@ public final class Trees {
     /** An exchange message that was taken cannot be read, so its round will never end. */
     void malformed(NodeId from, MalformedException why);
 
+    /**
+     * How many times the usual part of a route one shard's may be by chance. The whole round would
+     * go both ways for such a part, so a relay takes that many times more.
+     */
+    default int unevenness(int route) {
+      return 1;
+    }
+
     /** Whether shards may wait to have {@linkplain #heard heard} of a round before they send. */
     default boolean isCalled(int route) {
       return false;
@@ -248,7 +256,7 @@ public final class Trees {
   /** If no place sends more, no relay gets too much, even if all rows have one key. */
   private long relayedBytesMax(int route) {
     return Math.min(
-        crew.racing.relayedBytesMax() / grid.radix(0),
+        crew.racing.relayedBytesMax() / grid.radix(0) * out.unevenness(route),
         out.messageBytesMax(route, grid.stride(grid.hops())));
   }
 

@@ -41,6 +41,7 @@ final class Forest {
   static final Racing RACING = new Racing(5, 40, 1 << 20, 1 << 20);
 
   static final int CALLED_ROUTE = 77;
+  static final int UNEVEN_ROUTE = 78;
 
   private record Timer(long atMillis, Runnable task) {}
 
@@ -54,6 +55,8 @@ final class Forest {
   private final List<Timer> timers = new ArrayList<>();
   private long nowMillis;
   Predicate<Message> isLost = _ -> false;
+  Predicate<NodeId> isPackerStalled = _ -> false;
+  final List<Runnable> stalledWork = new ArrayList<>();
   final Set<Key> heard = new HashSet<>();
   final List<NodeId> unreadableFrom = new ArrayList<>();
   final List<Message> sent = new ArrayList<>();
@@ -77,7 +80,7 @@ final class Forest {
       NodeId self = member.id();
       NodeId owner = runners.shardOf(self).map(Shard::owner).orElse(self);
       if (grid.contains(owner)) {
-        trees.put(self, new Trees(self, ring, grid, RACING, Offload.NONE, outbox(self, owner)));
+        trees.put(self, new Trees(self, ring, grid, RACING, offload(self), outbox(self, owner)));
       }
     }
   }
@@ -185,6 +188,16 @@ final class Forest {
         .toList();
   }
 
+  private Offload offload(NodeId self) {
+    return (_, work) -> {
+      if (isPackerStalled.test(self)) {
+        stalledWork.add(() -> work.get().run());
+      } else {
+        work.get().run();
+      }
+    };
+  }
+
   private Trees.Outbox outbox(NodeId self, NodeId owner) {
     Set<NodeId> neighbours =
         roster.hasGuests()
@@ -223,6 +236,11 @@ final class Forest {
       @Override
       public void lost(int route, long epoch) {
         stranded.add(self);
+      }
+
+      @Override
+      public int unevenness(int route) {
+        return route == UNEVEN_ROUTE ? 4 : 1;
       }
 
       @Override

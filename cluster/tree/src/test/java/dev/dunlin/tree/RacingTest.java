@@ -195,6 +195,50 @@ class RacingTest {
         .hasSize(1);
   }
 
+  /** The spare may also have died halfway, and reached only its own shard's runners. */
+  @ParameterizedTest
+  @CsvSource({"4, false", "4, true", "32, false", "32, true"})
+  void anOwnerDropsWhatASpareHasSentWhileItWasPacking(int width, boolean doSparesDie) {
+    Forest forest = new Forest(rosterOf(width));
+    Shard late = forest.roster.shards().getLast();
+    List<NodeId> spares = late.group().stream().filter(node -> !node.equals(late.owner())).toList();
+    forest.isPackerStalled = late.owner()::equals;
+    forest.isLost =
+        message ->
+            doSparesDie && spares.contains(message.from()) && !late.group().contains(message.to());
+    runRound(forest, _ -> true);
+    forest.runFor(Forest.RACING.askMillis() / 2, random);
+    forest.isPackerStalled = _ -> false;
+    assertThat(forest.stalledWork).isNotEmpty();
+    forest.stalledWork.forEach(Runnable::run);
+    assertThat(forest.sent).noneMatch(message -> message.from().equals(late.owner()));
+
+    forest.isLost =
+        message ->
+            doSparesDie && (spares.contains(message.from()) || spares.contains(message.to()));
+    forest.runFor(MENDING_MILLIS, random);
+    requireDelivered(
+        forest, forest.trees.keySet().stream().filter(node -> !spares.contains(node)).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", Forest.UNEVEN_ROUTE + ", false"})
+  void oneLargePartMovesOnlyAnEvenRouteToTheWidePaths(int route, boolean isWide) {
+    Forest forest = new Forest(rosterOf(4));
+    Shard large = forest.roster.shards().getFirst();
+    for (Shard shard : forest.roster.shards()) {
+      forest.send(shard, route, 1, shard.equals(large) ? padded(List.of()) : List.of());
+    }
+    forest.drain(random);
+
+    assertThat(forest.delivered).hasSameSizeAs(forest.trees);
+    assertThat(
+            forest.sent.stream()
+                .anyMatch(message ->
+                    ExchangeMessageName.read(new WireReader(message.bytes())).hop() == 0))
+        .isEqualTo(isWide);
+  }
+
   /** All that is for one runner waits for a second, as in the queue of a starved machine. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})

@@ -14,6 +14,8 @@ import java.util.function.BooleanSupplier;
 
 /** How the trees treat each of the engine's routes. An owner and its spares must do that alike. */
 public abstract class ExchangeRules implements Trees.Outbox {
+  private static final int WRITES_UNEVENNESS = 4;
+
   private final Memory memory;
 
   protected ExchangeRules(Memory memory) {
@@ -54,6 +56,14 @@ public abstract class ExchangeRules implements Trees.Outbox {
   public final Optional<List<Section>> relieve(
       List<Section> sections, List<List<Section>> exchangeMessages, long messageBytesMax) {
     return Overflow.relieve(sections, exchangeMessages, messageBytesMax);
+  }
+
+  /**
+   * Keys spread the plan's rows evenly, but a shard that closes late logs several epochs' writes.
+   */
+  @Override
+  public final int unevenness(int route) {
+    return route == Routes.WRITES ? WRITES_UNEVENNESS : 1;
   }
 
   /** A shard closes an epoch early once another has. */
