@@ -155,9 +155,10 @@ public final class Checkpoints {
     replicas.values().forEach(CheckpointReplica::suspend);
   }
 
-  /** The node's live work is late, so copies that nobody waits for are to slow down. */
+  /** The node's live work is late, so copies that nobody waits for slow down, and proofs too. */
   public void giveWay() {
     host.copyRate.noteLate(host.loop.nowMillis());
+    host.scrubber.giveWay();
   }
 
   public void receive(NodeId from, WireReader message) {

@@ -18,6 +18,14 @@ final class Scrubber {
   /** After each piece of a round. */
   private static final long REST_MILLIS = 200;
 
+  /** A whole piece would be too large for the collector's young regions. */
+  private static final int READS_OF_A_PIECE = 4;
+
+  /** For so long after live work was late, proofs read at a quarter of the rate of copies. */
+  private static final long WARY_MILLIS = 2_000;
+
+  private static final int WARY_SLOWDOWN = 4;
+
   static final long ROUND_GAP_MILLIS = 10 * 60_000;
 
   private static final class Check {
@@ -36,6 +44,7 @@ final class Scrubber {
   private final SequencedSet<Delta> round = new LinkedHashSet<>();
   private @Nullable Check urgent;
   private @Nullable Check patrolled;
+  private long waryUntilMillis = Long.MIN_VALUE;
 
   Scrubber(Host host, Supplier<List<Chain>> chains) {
     this.host = host;
@@ -50,19 +59,35 @@ final class Scrubber {
     }
   }
 
+  /**
+   * The live work is late. After a start, an owned shard needs the core and the disk more than the
+   * proof of all its files does, since it checks each block that it reads.
+   */
+  void giveWay() {
+    waryUntilMillis = host.loop.nowMillis() + WARY_MILLIS;
+  }
+
   boolean trusts(Collection<Delta> deltas) {
     return unproven.isEmpty() || deltas.stream().noneMatch(unproven::contains);
   }
 
   private void prove() {
     Check check = urgent == null ? new Check(unproven.getFirst()) : urgent;
+    long before = check.offset;
     urgent = advance(check) ? check : null;
     if (urgent == null) {
       unproven.remove(check.delta);
       holders(check.delta).forEach(Chain::proved);
     }
     if (!unproven.isEmpty()) {
-      host.loop.schedule(host.mergeSteps.waitMillis(), this::prove);
+      long restMillis =
+          host.loop.nowMillis() < waryUntilMillis
+              ? WARY_SLOWDOWN
+                  * 1_000L
+                  * (check.offset - before)
+                  / host.settings.historyBytesPerSecond()
+              : 0;
+      host.loop.schedule(Math.max(host.mergeSteps.waitMillis(), restMillis), this::prove);
     }
   }
 
@@ -90,7 +115,9 @@ final class Scrubber {
       return false;
     }
     Label label = delta.label();
-    int length = (int) Math.min(host.settings.pieceBytes(), label.length() - check.offset);
+    int length =
+        (int)
+            Math.min(host.settings.pieceBytes() / READS_OF_A_PIECE, label.length() - check.offset);
     Optional<byte[]> bytes = delta.read(host, check.offset, length);
     if (bytes.isEmpty()) {
       return false;

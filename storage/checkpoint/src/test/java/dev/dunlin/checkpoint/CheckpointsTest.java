@@ -511,6 +511,33 @@ class CheckpointsTest {
   }
 
   @Test
+  void aNodeWhoseLiveWorkIsLateProvesItsFilesSlowlyAndStillFindsDamage() {
+    history = new History(2, 4000);
+    place(List.of(0, 1, 2));
+    advance(10);
+    long promptMillis = millisToReturn(() -> {});
+    assertThat(millisToReturn(() -> node(1).checkpoints().giveWay()))
+        .isGreaterThan(promptMillis + 2_000);
+    damageLongestDelta(1);
+    var _ = millisToReturn(() -> node(1).checkpoints().giveWay());
+    assertAloneReadsBack(1);
+  }
+
+  private long millisToReturn(Runnable eachTick) {
+    long startMillis = cluster.clock.nowMillis();
+    restart(1, node(1).disk.backUp());
+    eachTick.run();
+    place(List.of(0, 1, 2));
+    cluster.clock.runUntil(
+        "it is held",
+        () -> {
+          eachTick.run();
+          return node(1).held.containsKey(SHARD);
+        });
+    return cluster.clock.nowMillis() - startMillis;
+  }
+
+  @Test
   void damageThatNobodyReadsIsFoundInTime() {
     history = new History(2, 4000);
     place(List.of(0, 1, 2));
