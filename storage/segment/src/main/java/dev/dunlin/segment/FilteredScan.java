@@ -7,6 +7,7 @@ import dev.dunlin.core.Batch;
 import dev.dunlin.core.Folding;
 import dev.dunlin.core.Hashing;
 import dev.dunlin.core.Lists;
+import dev.dunlin.core.meter.MeterHost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,10 +26,15 @@ import java.util.function.Consumer;
  */
 public final class FilteredScan {
   /** Each stretch turns to every run, so a long scan takes longer ones. */
-  private static final int STRETCH_STEPS_MAX = 8;
+  private static final int STRETCH_STEPS = 8;
 
-  /** The blocks of a stretch take about this part of a memtable. */
-  private static final int STRETCH_PART = 8;
+  /** Among hundreds of runs they are longer still, or each run would give less than a block. */
+  private static final int STRETCH_BLOCKS_OF_A_RUN = 4;
+
+  private static final int STRETCH_GROWTH = 8;
+
+  /** The blocks of a stretch take about this part of a memtable, at most. */
+  private static final int STRETCH_PART = 2;
 
   /**
    * A key that is often updated has two states in every run, so rows this wide are folded first.
@@ -129,6 +135,7 @@ public final class FilteredScan {
     }
     runs.forEach(scan -> scan.prefetch(to));
     for (RunScan scan : runs) {
+      MeterHost.current().yieldIfDue();
       scan.readTo(to, (block, fromRow, toRow) -> add(scan.run, block, fromRow, toRow));
     }
     chunks.removeIf(chunk -> chunk.rowCount() == 0);
@@ -150,11 +157,15 @@ public final class FilteredScan {
   /** The first is short, for a reader that wants only a few rows. */
   private int nextStretchRows() {
     long rowBytes = 1 + sources.runs().length() / Math.max(1, sources.runs().rowCount());
-    long most =
-        Math.min(
-            (long) STRETCH_STEPS_MAX * settings.stepRows(),
-            settings.memtableBytes() / STRETCH_PART / rowBytes);
-    return (int) Math.max(settings.stepRows(), hasWideRows ? 0 : Math.min(2L * stretchRows, most));
+    long wanted =
+        Math.max(
+            (long) STRETCH_STEPS * settings.stepRows(),
+            (long) STRETCH_BLOCKS_OF_A_RUN * settings.blockRows() * sources.runs().size());
+    long most = Math.min(wanted, settings.memtableBytes() / STRETCH_PART / rowBytes);
+    return (int)
+        Math.max(
+            settings.stepRows(),
+            hasWideRows ? 0 : Math.min((long) STRETCH_GROWTH * stretchRows, most));
   }
 
   private void add(Run run, Block block, int from, int to) {

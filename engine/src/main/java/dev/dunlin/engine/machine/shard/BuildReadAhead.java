@@ -34,8 +34,11 @@ import org.jspecify.annotations.Nullable;
  * missing here by itself. So replicas reach the same state however far each has read ahead.
  */
 final class BuildReadAhead {
-  /** A slice takes about so many steps of a scan, which are some tens of milliseconds. */
-  private static final int SLICE_STEPS = 256;
+  /**
+   * A slice takes about so many steps of a scan, or a tenth of a second. Each reads an index page
+   * and a block of every run again.
+   */
+  private static final int SLICE_STEPS = 1_024;
 
   /** A slice has about this part of the memory, at most. */
   private static final int SLICE_PART = 16;
