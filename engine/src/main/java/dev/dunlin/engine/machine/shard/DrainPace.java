@@ -8,7 +8,13 @@ import java.util.Deque;
  * StepBudget}, and their rows take little memory. It only advises {@link HorizonPace}.
  */
 final class DrainPace {
-  private static final double FACTOR_MAX = 16;
+  private static final double FACTOR_MAX = 32;
+
+  /**
+   * Its epoch has no write, so a step delays results only by what it leaves of the next epoch's
+   * time. It may therefore take this many times as long as a build's.
+   */
+  private static final double ALLOWANCES = 2;
 
   /** All rows that come of a step are to fill this part of what a pass may hold, at most. */
   private static final int PASS_PART = 4;
@@ -63,10 +69,10 @@ final class DrainPace {
     } else if (hasBacklog) {
       double cost =
           Math.max(
-              budget.extraMillis(millis) / budget.allowedMillis(ordinaryOpenMillis),
+              budget.extraMillis(millis) / (ALLOWANCES * budget.allowedMillis(ordinaryOpenMillis)),
               (double) (handledBytes - epoch.handledBytes()) * PASS_PART / (double) passBytesMax);
       double growth = !mayGrow ? 1 / GROWTH : cost * GROWTH <= 1 ? GROWTH : 1;
-      factor = Math.clamp(factor * (cost > 1 ? 0.5 : growth), 1, FACTOR_MAX);
+      factor = Math.clamp(factor * (cost > 1 ? Math.max(0.5, 1 / cost) : growth), 1, FACTOR_MAX);
     }
   }
 }

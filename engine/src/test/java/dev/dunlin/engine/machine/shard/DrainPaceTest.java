@@ -11,9 +11,9 @@ class DrainPaceTest {
 
   private final DrainPace pace = new DrainPace();
 
-  /** Epochs of 200 ms finish in 40, so a step may add 110 ms, or 1,000 bytes. */
+  /** Epochs of 200 ms finish in 40, so a step may add 220 ms, or 1,000 bytes. */
   @ParameterizedTest
-  @CsvSource({"1, 1, 16, 16", "20, 1, 3, 5.5", "1, 400, 1.5, 2.5", "500, 1, 1, 1"})
+  @CsvSource({"1, 1, 32, 32", "20, 1, 7, 11", "1, 400, 1.5, 2.5", "500, 1, 1, 1"})
   void stepsGrowUntilTheyCostTimeOrMemory(
       long usualMillis, long usualBytes, double least, double most) {
     long bytes = 0;
