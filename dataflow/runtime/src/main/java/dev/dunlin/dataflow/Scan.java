@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  * @param tables those that its rows come from
  * @param amplified whether its rows come from or go to a join that can multiply them
  * @param ofTable present if the operator is a table
+ * @param feeds all that take its rows
  */
 public record Scan(
     int operator,
@@ -29,7 +30,8 @@ public record Scan(
     long end,
     Set<RelationId> tables,
     boolean amplified,
-    Optional<OfTable> ofTable) {
+    Optional<OfTable> ofTable,
+    List<Feed> feeds) {
   public static final long TURN = Arc.TURN;
 
   /** Past this many, it is not worth finding out which feeds are cheap. */
@@ -48,6 +50,13 @@ public record Scan(
       long tag,
       List<Integer> ownFeeds,
       Map<Integer, Expr> separable) {}
+
+  /**
+   * One way by which the scan's rows reach another operator.
+   *
+   * @param mayGoAhead whether it could leave the operator's cursor for one of its own
+   */
+  public record Feed(int number, int target, boolean mayGoAhead) {}
 
   /** Those of {@link OfTable}, by which an order names the scan. */
   public List<Integer> ownFeeds() {
@@ -73,20 +82,28 @@ public record Scan(
                   source.operator().lineage().tables(),
                   amplified,
                   source.operator().step() instanceof Step.Table table
-                      ? Optional.of(ofTable(table, taps, shared, plan))
-                      : Optional.empty()));
+                      ? Optional.of(ofTable(table, taps, source, plan))
+                      : Optional.empty(),
+                  taps.stream()
+                      .map(tap ->
+                          new Feed(
+                              tap.edge().number(),
+                              tap.edge().target(),
+                              cursor == shared && mayGoAhead(tap, source, plan)))
+                      .toList()));
         });
     return scans;
   }
 
-  private static OfTable ofTable(Step.Table table, List<Tap> taps, long shared, SharedPlan plan) {
+  private static OfTable ofTable(Step.Table table, List<Tap> taps, Node source, SharedPlan plan) {
+    long shared = plan.fills().cursorOf(source.operator().number());
     List<Edge> feeds = taps.stream().map(Tap::edge).toList();
     List<Integer> numbers = feeds.stream().map(Edge::number).toList();
     boolean isShared = taps.getFirst().cursorAt(shared) == shared;
     Map<Integer, Expr> separable = new TreeMap<>();
     if (isShared && taps.size() > 1 && taps.size() <= SEPARABLE_FEEDS_MAX) {
       for (Tap tap : taps) {
-        if (mayGoAhead(tap, shared, plan)) {
+        if (mayGoAhead(tap, source, plan)) {
           separable.put(tap.edge().number(), ScanDemand.of(List.of(tap.edge()), plan).condition());
         }
       }
@@ -102,14 +119,17 @@ public record Scan(
   }
 
   /**
-   * The feeds of a live operator's move must keep in step, so that each row is retracted on the old
-   * path as it is sent on the new one. A join's feeds may come to be in such a move.
+   * The feeds of a move must keep in step, so that each row is retracted on the old path as it is
+   * sent on the new one. A join may be moved before any view reads it. No move of an operator
+   * begins while it has a tap.
    */
-  private static boolean mayGoAhead(Tap tap, long shared, SharedPlan plan) {
+  private static boolean mayGoAhead(Tap tap, Node source, SharedPlan plan) {
     int target = tap.edge().target();
-    return !tap.retiring()
-        && tap.start() <= shared
+    return source.operator().step() instanceof Step.Table
+        && tap.start() <= plan.fills().cursorOf(source.operator().number())
         && plan.fills().unready().contains(target)
-        && !(plan.nodes().get(target).operator().step() instanceof Step.Join);
+        && plan.nodes().get(target).operator().edges().stream()
+            .map(edge -> plan.nodes().get(edge.source()).taps().find(edge.number()))
+            .noneMatch(other -> other != null && other.retiring());
   }
 }

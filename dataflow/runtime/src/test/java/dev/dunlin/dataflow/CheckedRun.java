@@ -265,8 +265,9 @@ final class CheckedRun implements FakeCluster.Observer {
         move(scan, scan.ownFeeds(), to);
         // Some feeds go ahead. It draws nothing, so that the seeds keep their histories.
         List<Integer> leaving =
-            scan.ofTable().stream()
-                .flatMap(of -> of.separable().keySet().stream())
+            scan.feeds().stream()
+                .filter(Scan.Feed::mayGoAhead)
+                .map(Scan.Feed::number)
                 .filter(feed -> (feed + to) % 3 == 0)
                 .toList();
         if (splitsScans && !leaving.isEmpty()) {

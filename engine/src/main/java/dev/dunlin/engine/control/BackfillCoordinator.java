@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Surveys a node's shards under one roster, and logs what follows for builds, runaways and hot
@@ -317,7 +318,7 @@ public final class BackfillCoordinator {
         && backfillPacer.mayStep(resourcePressure.isAnyTight())) {
       backfillPacer.weigh(surveys.stream().map(Survey::lastStep).toList());
       if (backfillPacer.restMillis() == 0 || plan.scans().isEmpty()) {
-        backfillPacer.step(plan.scans(), sizes.rows(), readAhead()).forEach(log);
+        backfillPacer.step(plan.scans(), sizes.rows(), readAhead(), awaited()).forEach(log);
       } else {
         surveyAgainIn(backfillPacer.restMillis());
       }
@@ -340,11 +341,24 @@ public final class BackfillCoordinator {
     }
   }
 
+  private boolean hasOwnCursors() {
+    return localShards.catalogHistory().epochCatalog().catalog().level().isAtLeast(Level.V9);
+  }
+
+  /** The operators of the views that are being built, if those can go before others. */
+  private Set<Integer> awaited() {
+    EpochCatalog rules = localShards.catalogHistory().epochCatalog();
+    return rules.building().stream()
+        .flatMap(change -> change.views().stream())
+        .map(Relation.View::id)
+        .filter(view -> hasOwnCursors() && rules.plan().has(view))
+        .flatMap(view -> rules.plan().operatorsOf(view).stream())
+        .collect(Collectors.toSet());
+  }
+
   /** By tag, what the slowest shard has read, with the first shard's count of rows. */
   private Map<Long, ReadAheadReport> readAhead() {
     Map<Long, ReadAheadReport> all = new HashMap<>();
-    boolean hasOwnCursors =
-        localShards.catalogHistory().epochCatalog().catalog().level().isAtLeast(Level.V9);
     for (ReadAheadReport own : localShards.ownedWorkers().getFirst().readAhead()) {
       all.put(
           own.tag(),
@@ -352,7 +366,7 @@ public final class BackfillCoordinator {
               own.tag(),
               readToByTag.getOrDefault(own.tag(), 0L),
               own.wantedRows(),
-              hasOwnCursors ? own.cheapFeeds() : List.of()));
+              hasOwnCursors() ? own.cheapFeeds() : List.of()));
     }
     return all;
   }

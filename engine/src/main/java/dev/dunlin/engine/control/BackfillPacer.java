@@ -39,6 +39,14 @@ final class BackfillPacer {
   /** A scan that is read ahead may read this much in a step's epoch, however few rows it wants. */
   private static final double UNREAD_SCALE = 16;
 
+  /**
+   * A move with more rows than this left gives way to builds, by steps of the second size. Its rows
+   * are so costly that its steps may also shrink that far for the live stream.
+   */
+  private static final double LONG_SCALE = 16;
+
+  private static final double GIVING_WAY_SCALE = 1.0 / 64;
+
   /** Nothing says beforehand what a view's expressions cost, so its first step is a small one. */
   private static final double FIRST_SCALE = 1.0 / 16;
 
@@ -137,6 +145,7 @@ final class BackfillPacer {
   private long lastInputAtMillis;
 
   private Set<Long> readAheadTags = Set.of();
+  private Precedence precedence = Precedence.NONE;
   private double scale = 1;
 
   /** A further bound on the scans of joins that multiply, which need not slow down the others. */
@@ -155,6 +164,7 @@ final class BackfillPacer {
   private boolean mayOverlap;
 
   private boolean isWary;
+  private boolean hasOnlyLongMoves;
   private double lastRows;
   private double triedRows;
   private double weighedRows;
@@ -279,11 +289,18 @@ final class BackfillPacer {
    *
    * @param tableRows those of one shard
    * @param readAhead by a scan's tag, how far the slowest shard has read
+   * @param awaited the operators of the views that are being built
    */
   List<BuildOrder.Move> step(
-      List<Scan> all, Map<RelationId, Long> tableRows, Map<Long, ReadAheadReport> readAhead) {
+      List<Scan> all,
+      Map<RelationId, Long> tableRows,
+      Map<Long, ReadAheadReport> readAhead,
+      Set<Integer> awaited) {
+    Precedence now = Precedence.of(all, awaited, scan -> isLong(scan, tableRows));
     if (finished < stepEpoch
-        && (!readAhead.keySet().equals(readAheadTags) || !endsOf(all).equals(ends))) {
+        && (!readAhead.keySet().equals(readAheadTags)
+            || !endsOf(all).equals(ends)
+            || all.stream().anyMatch(scan -> resumes(scan, now)))) {
       // The unfinished step says nothing of these scans, and must not be taken for their first.
       return List.of();
     }
@@ -299,7 +316,11 @@ final class BackfillPacer {
             : all;
     boolean amplified = scans.stream().anyMatch(Scan::amplified);
     List<Scan> joined =
-        scans.stream().filter(scan -> scan.end() > ends.getOrDefault(scan.operator(), 0L)).toList();
+        scans.stream()
+            .filter(
+                scan -> scan.end() > ends.getOrDefault(scan.operator(), 0L) || resumes(scan, now))
+            .toList();
+    precedence = now;
     calmSteps = joined.isEmpty() ? calmSteps + 1 : 0;
     restarts =
         scans.isEmpty() || calmSteps >= CALM_STEPS
@@ -323,7 +344,12 @@ final class BackfillPacer {
         weighedLoad = 0;
       }
     }
-    scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : scaleMin, SCALE_MAX);
+    hasOnlyLongMoves =
+        !scans.isEmpty()
+            && now.equals(Precedence.NONE)
+            && scans.stream().allMatch(scan -> isLong(scan, tableRows));
+    double least = hasOnlyLongMoves ? GIVING_WAY_SCALE : scaleMin;
+    scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : least, SCALE_MAX);
     scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
     ends = endsOf(scans);
     lastRows = 0;
@@ -339,6 +365,16 @@ final class BackfillPacer {
       steps.add(new Step(lastRows, scale, loggedAtMillis));
     }
     return unapplied;
+  }
+
+  private boolean isLong(Scan scan, Map<RelationId, Long> tableRows) {
+    return (double) rowsOf(scan, tableRows) * (double) (scan.end() - scan.cursor()) / Scan.TURN
+        > LONG_SCALE * (double) settings.sliceRows();
+  }
+
+  /** The steps that were sized while a scan gave way say nothing of what its own rows cost. */
+  private boolean resumes(Scan scan, Precedence now) {
+    return precedence.givesWay(scan) && !now.givesWay(scan);
   }
 
   private static Map<Integer, Long> endsOf(List<Scan> scans) {
@@ -364,10 +400,13 @@ final class BackfillPacer {
       if (scan.ownFeeds().isEmpty()) {
         sharedCursors.put(scan.operator(), to);
         moves.add(new BuildOrder.Move(scan.operator(), to));
-        ahead
-            .map(ReadAheadReport::cheapFeeds)
-            .filter(feeds -> !feeds.isEmpty())
-            .ifPresent(feeds -> moves.add(new BuildOrder.Move(scan.operator(), to + 1, feeds)));
+        List<Integer> leaving =
+            precedence.givesWay(scan)
+                ? precedence.feedsLeaving(scan)
+                : ahead.map(ReadAheadReport::cheapFeeds).orElse(List.of());
+        if (!leaving.isEmpty()) {
+          moves.add(new BuildOrder.Move(scan.operator(), to + 1, leaving));
+        }
       } else {
         long least = sharedCursors.getOrDefault(scan.operator(), 0L) + 1;
         moves.add(new BuildOrder.Move(scan.operator(), Math.max(to, least), scan.ownFeeds()));
@@ -402,6 +441,10 @@ final class BackfillPacer {
       double stepsMin = FLOODED_STEPS_MIN * Math.pow(SHRINKING, floods);
       share = Math.min(share, 1 / Math.min(stepsMin, (double) rows));
     }
+    if (precedence.givesWay(scan)) {
+      share =
+          Math.min(share, Math.max(1, GIVING_WAY_SCALE * (double) settings.sliceRows()) / wanted);
+    }
     lastRows = Math.max(lastRows, Math.min(share, 1) * wanted);
     long length = (long) Math.ceil(Math.min(share, 1) * Scan.TURN);
     return Math.min(scan.end(), scan.cursor() + length);
@@ -426,7 +469,8 @@ final class BackfillPacer {
     Step step = steps.stream().filter(each -> each.epoch == epoch).findFirst().orElse(null);
     if (step == null) {
       // The smallest steps delay nothing, so the epochs between them show what is usual by now.
-      boolean isAmongSteps = !ends.isEmpty() && !isWary && scale > SCALE_MIN;
+      boolean isAmongSteps =
+          !ends.isEmpty() && !isWary && scale > (hasOnlyLongMoves ? GIVING_WAY_SCALE : SCALE_MIN);
       budget.noteOrdinary((double) millis, isAmongSteps);
       lastOrdinaryMillis = isAmongSteps ? lastOrdinaryMillis : millis;
       return;

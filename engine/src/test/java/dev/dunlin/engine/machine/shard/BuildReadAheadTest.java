@@ -95,7 +95,14 @@ class BuildReadAheadTest {
           .builds()
           .follow(
               List.of(
-                  new Scan(0, cursor, cursor + Arc.TURN, Set.of(ID), false, Optional.of(wanted))),
+                  new Scan(
+                      0,
+                      cursor,
+                      cursor + Arc.TURN,
+                      Set.of(ID),
+                      false,
+                      Optional.of(wanted),
+                      List.of())),
               epoch,
               0,
               steps.isEmpty() ? epoch - 1 : steps.getFirst().epoch() - 1,
