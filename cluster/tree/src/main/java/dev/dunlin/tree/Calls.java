@@ -51,8 +51,14 @@ final class Calls {
     if (stops.getFirst().sources.length == 0) {
       return;
     }
-    // The relay from which another row hears of it has called all other relays too.
-    List<Stop> called = stops.subList(0, 1 + (isInOwnRow ? RelayPaths.ACROSS : RelayPaths.UP));
+    // All relays of a row hear a word from within it. Together they call all other rows, and the one
+    // that is its own partner calls theirs.
+    boolean callsOwnRow =
+        !isInOwnRow || stops.get(RelayPaths.ACROSS).sourceIndex(station.ownPlace) >= 0;
+    List<Stop> called =
+        stops.subList(
+            callsOwnRow ? RelayPaths.UP : RelayPaths.ACROSS,
+            1 + (isInOwnRow ? RelayPaths.ACROSS : RelayPaths.UP));
     if (crew.isSpare()) {
       out.schedule(
           crew.hedgeMillis(),

@@ -36,9 +36,9 @@ final class Outgoing {
   final List<Fetcher> fetchers = new ArrayList<>(0);
 
   /**
-   * On the way up to a relay, all its rows again, once it is packed. They share a message's bytes.
+   * On the way up to the relays, all its rows again, once it is packed. They share the messages' bytes.
    */
-  @Nullable Part encoded;
+  final List<Part> encoded = new ArrayList<>(0);
 
   Outgoing(Round round, Stop stop, List<Part> parts, long nowMillis) {
     this.round = round;

@@ -147,9 +147,11 @@ final class Packer {
           split.write(way, message);
           body[1] = message.size();
         });
-    if (stop.goesUp() && way == 0) {
-      outgoing.encoded =
-          new Part.Encoded(crew.self, new WireReader(sealed, body[0], body[1] - body[0]), 0);
+    if (stop.goesUp()) {
+      WireReader rows = new WireReader(sealed, body[0], body[1] - body[0]);
+      // Every way begins with the sections that are for all.
+      int repeatedCount = outgoing.encoded.isEmpty() ? 0 : split.forAllCount();
+      outgoing.encoded.add(new Part.Encoded(crew.self, rows, 0, repeatedCount));
     }
     return sealed;
   }
@@ -158,7 +160,7 @@ final class Packer {
     int endCount = stop.isLast ? shardCount : 0;
     return body.remaining() <= DECODED_AT_ONCE_BYTES_MAX
         ? Part.of(Fragment.readAll(body, endCount))
-        : new Part.Encoded(sender, body, endCount);
+        : new Part.Encoded(sender, body, endCount, 0);
   }
 
   /** Null on a spare if the owner may have to drop rows. Every receiver is then to hear of that. */
@@ -193,10 +195,6 @@ final class Packer {
     for (LaneRows merged : lanes) {
       LaneRows lane = folder.fold(route, stop.hop, merged);
       if (lane.size() == 0) {
-        continue;
-      }
-      if (stop.goesUp()) {
-        split.add(0, lane.toSection());
         continue;
       }
       switch (lane.heading().target()) {

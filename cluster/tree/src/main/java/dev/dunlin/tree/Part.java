@@ -54,8 +54,12 @@ sealed interface Part {
     }
   }
 
-  /** The body of an exchange message, which stays as it came until its cover is exact. */
-  record Encoded(NodeId sender, WireReader body, int shardCount) implements Part {
+  /**
+   * The body of an exchange message, which stays as it came until its cover is exact.
+   *
+   * @param skippedCount so many of its first fragments are left out
+   */
+  record Encoded(NodeId sender, WireReader body, int shardCount, int skippedCount) implements Part {
     private static final int GROWTH_IN_DECODING = 4;
 
     @Override
@@ -66,7 +70,8 @@ sealed interface Part {
     @Override
     public List<Fragment> open() {
       try {
-        return Fragment.readAll(body, shardCount);
+        List<Fragment> all = Fragment.readAll(body, shardCount);
+        return all.subList(skippedCount, all.size());
       } catch (MalformedException why) {
         throw new Unreadable(sender, why);
       }

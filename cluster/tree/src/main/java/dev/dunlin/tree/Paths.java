@@ -16,6 +16,9 @@ sealed interface Paths permits WidePaths, RelayPaths {
   /** The end of each way by which rows leave a place on a hop. */
   int[] ways(int place, int hop);
 
-  /** The way that rows for a place take on a hop. */
-  int wayTo(int target, int hop);
+  /** The one of those that ends where it begins. */
+  int ownWay(int place, int hop);
+
+  /** The one that rows for a target take. */
+  int wayTo(int place, int target, int hop);
 }

@@ -8,5 +8,6 @@ package dev.dunlin.tree;
  * @param keptBytesMax what a runner keeps for such asks
  * @param relayedBytesMax what a relay takes from its row in one round. A shard with more than its
  *     share of that moves the round to the wide paths
+ * @param relaysInRow how many shards of a row share that work. All runners must have the same
  */
-public record Racing(long hedgeMillis, long askMillis, long keptBytesMax, long relayedBytesMax) {}
+public record Racing(long hedgeMillis, long askMillis, long keptBytesMax, long relayedBytesMax, int relaysInRow) {}

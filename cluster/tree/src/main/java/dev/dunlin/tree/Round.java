@@ -87,9 +87,9 @@ final class Round {
   }
 
   /** Takes the same rows in a smaller form, if there is one. */
-  void shrinkOwnTo(@Nullable Part encoded) {
-    if (own != null && encoded != null) {
-      own = List.of(encoded);
+  void shrinkOwnTo(List<Part> encoded) {
+    if (own != null && !encoded.isEmpty()) {
+      own = encoded;
     }
   }
 

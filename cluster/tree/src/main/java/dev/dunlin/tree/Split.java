@@ -135,6 +135,10 @@ final class Split {
     }
   }
 
+  int forAllCount() {
+    return forAll.size();
+  }
+
   List<Fragment> ownFragments() {
     return own;
   }

@@ -24,7 +24,7 @@ final class Station {
   /** For each turn of the relays, its own place's stops. Empty if there are no relays. */
   private final List<List<Stop>> relayStops = new ArrayList<>();
 
-  Station(NodeId owner, Ring ring, Grid grid) {
+  Station(NodeId owner, Ring ring, Grid grid, int relaysInRow) {
     this.grid = grid;
     ownPlace = grid.place(owner);
     hosted = grid.placesHostedBy(owner).stream().mapToInt(place -> place).toArray();
@@ -36,7 +36,7 @@ final class Station {
     // Only with spares is there somebody to ask, and so a way to move a round to the wide paths.
     if (ring.roster().hasGuests() && grid.hops() == 2) {
       for (int turn = 0; turn < grid.radix(0); turn++) {
-        Paths paths = new RelayPaths(grid, turn);
+        Paths paths = new RelayPaths(grid, turn, relaysInRow);
         relayStops.add(
             IntStream.range(0, paths.hops())
                 .mapToObj(hop -> new Stop(wideStops.size() + hop, ownPlace, paths, hop, ring, grid))

@@ -44,17 +44,17 @@ final class Stop {
     isLast = pathHop == paths.hops() - 1;
     sources = paths.sources(place, pathHop);
     ways = paths.ways(place, pathHop);
-    ownWay = goesUp() ? ways.length - 1 : wayTo(place);
+    ownWay = paths.ownWay(place, pathHop);
     buckets = new HopBuckets(ring, grid, ways, isLast, this::wayTo);
   }
 
-  /** Whether all rows leave by the first way, to a relay. */
+  /** Whether the rows leave for the relays of its row. */
   boolean goesUp() {
     return isFirst && !isWide;
   }
 
   int wayTo(int target) {
-    return paths.wayTo(target, pathHop);
+    return paths.wayTo(place, target, pathHop);
   }
 
   /** Negative if none ends there. */

@@ -165,7 +165,7 @@ public final class Trees {
     }
     check(!owned.isEmpty(), "a node with no shard would never send its parcels");
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
-    station = new Station(owner, ring, grid);
+    station = new Station(owner, ring, grid, racing.relaysInRow());
     rounds = new Rounds(station, this::opened);
     hedges = new Hedges(crew, out, this::release);
     packer =
@@ -344,7 +344,7 @@ public final class Trees {
     Stop stop = station.stop(round, name.to(), name.hop());
     int index = stop.sourceIndex(name.from());
     boolean isFromMate = station.hosts(name.from(), name.hop());
-    require(index >= 0 || (isFromMate && stop.goesUp()), "a parcel is misaddressed");
+    require(index >= 0 || (isFromMate && !stop.isWide), "a parcel is misaddressed");
     if (isFromMate) {
       hedges.noteSentByMate(round, station.stop(round, name.from(), name.hop()));
     }

@@ -28,7 +28,12 @@ record WidePaths(Grid grid) implements Paths {
   }
 
   @Override
-  public int wayTo(int target, int hop) {
+  public int ownWay(int place, int hop) {
+    return grid.digit(place, hop);
+  }
+
+  @Override
+  public int wayTo(int place, int target, int hop) {
     return grid.digit(target, hop);
   }
 

@@ -38,7 +38,7 @@ final class Forest {
 
   record Key(NodeId node, int route, long epoch) {}
 
-  static final Racing RACING = new Racing(5, 40, 1 << 20, 1 << 20);
+  static final Racing RACING = new Racing(5, 40, 1 << 20, 1 << 20, 3);
 
   static final int CALLED_ROUTE = 77;
 
@@ -174,14 +174,17 @@ final class Forest {
                 && runnersOf(relaysOf(name.epoch())).contains(to));
   }
 
-  /** One owner of each row. */
+  /** A few owners of each row. */
   private List<NodeId> relaysOf(long epoch) {
     return owners().stream()
         .sorted(Comparator.comparingInt(grid::place))
         .collect(Collectors.groupingBy(owner -> grid.digit(grid.place(owner), 1)))
         .values()
         .stream()
-        .map(row -> row.get(Math.floorMod(epoch, grid.radix(0)) % row.size()))
+        .flatMap(row ->
+            IntStream.range(0, RACING.relaysInRow())
+                .map(nth -> Math.floorMod(epoch, grid.radix(0)) + nth * grid.radix(0) / RACING.relaysInRow())
+                .mapToObj(at -> row.get(at % row.size())))
         .toList();
   }
 

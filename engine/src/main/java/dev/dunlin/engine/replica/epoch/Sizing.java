@@ -24,6 +24,8 @@ public final class Sizing {
   private static final long HEDGE_MILLIS_MIN = 4;
   private static final int HEDGES_IN_SLACK = 20;
 
+  private static final int RELAYS_IN_ROW = 3;
+
   private Sizing() {}
 
   /** Of an epoch with inputs, while CPU time is plentiful. */
@@ -51,7 +53,8 @@ public final class Sizing {
         HEDGE_MILLIS_MIN + slackMillis(roster) / HEDGES_IN_SLACK,
         epochMillis(roster),
         memory.congestedBytes() / 2,
-        memory.relayedBytesMax());
+        memory.relayedBytesMax(),
+        RELAYS_IN_ROW);
   }
 
   /** How much longer an epoch is than in a small cluster. */
