@@ -22,4 +22,4 @@ A first mark stays short, since only three of 145 real nodes asked twice, and a 
 
 ## What was not shown
 
-`StarvationTest` fails without the bound on takeovers while many shards have them. **No simulation does.** On 32 crowded nodes with all links stalling every 2 s, nobody asked, with or without it. With half of the machines' links stalling every 0.7 s, one owner asked in both.
+`StarvationTest` fails without the bound on takeovers while many shards have them. **Simulations hardly show it.** On 48 crowded nodes with all links stalling every 1.2 s, one owner asked in 18 s without it, and none with it. On 32 with a stall every 2 s, nobody asked, with or without it. With half of the machines' links stalling every 0.7 s, one owner asked in both.

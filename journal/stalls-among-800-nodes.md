@@ -16,6 +16,8 @@ That bound was [chosen among ten shards](slow-machines.md#late-closes), where a 
 
 These are means over ten stretches of 2 s, in one seed. The second rule now holds from 16 shards on. A shard's only running spare also no longer waits for the turn of one that rests, which was not timed.
 
+Where every machine's link stalls for 0.1 to 0.6 s about every 1.2 s, it may lose. The worst stretch had a p99 of 8.2 s, against 4.8. With 80% stolen from all machines it made no difference, and neither case moved a shard.
+
 ## 14 s with no fault
 
 After the barrier of epoch 523, no owner closed the next for 1.4 s, half needed 2.5 s, and the last 4.8. Event loops and workers ran as usual meanwhile, and the collectors had twice their usual work. So every node was applying that barrier's control records on another thread.

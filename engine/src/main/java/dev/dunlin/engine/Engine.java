@@ -216,6 +216,11 @@ public final class Engine {
     return localShards.catalogHistory().safeCut();
   }
 
+  /** The epoch from which the last snapshot of the catalog holds. */
+  public long catalogSnapshotEpoch() {
+    return localShards.catalogHistory().epochCatalog().recapped();
+  }
+
   /** How far the shard that it runs as a spare is behind its owner, if any. Any thread may ask. */
   public OptionalLong spareLagMillis() {
     return shardReplicas.spareLagMillis();

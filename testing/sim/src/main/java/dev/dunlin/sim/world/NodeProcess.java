@@ -301,6 +301,10 @@ public final class NodeProcess {
     return taken;
   }
 
+  public long catalogSnapshotEpoch() {
+    return engine.catalogSnapshotEpoch();
+  }
+
   public long safeCut() {
     return engine.safeCut();
   }
