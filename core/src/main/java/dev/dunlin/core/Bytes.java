@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public final class Bytes {
   private final byte[] array;
 
+  /** Or 0 until it is known. Each step of a scan asks again for those of a store's recent rows. */
+  private int hash;
+
   public Bytes(byte[] array) {
     this.array = array;
   }
@@ -22,6 +25,12 @@ public final class Bytes {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(array);
+    // As in a String, a race only repeats the work.
+    int known = hash;
+    if (known == 0) {
+      known = Arrays.hashCode(array);
+      hash = known;
+    }
+    return known;
   }
 }

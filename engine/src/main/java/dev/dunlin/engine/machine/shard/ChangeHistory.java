@@ -19,6 +19,7 @@ import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
 import dev.dunlin.segment.RowSet;
+import dev.dunlin.segment.TimeRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -216,16 +217,21 @@ final class ChangeHistory {
         LongStream.rangeClosed((after + 1) / SPAN_EPOCHS, through / SPAN_EPOCHS)
             .boxed()
             .flatMap(span ->
-                inSpan(relation, span)
-                    .filter(changes -> changes.tag() > after && changes.tag() <= through))
+                inEpochs(
+                    relation,
+                    Math.max(after + 1, span * SPAN_EPOCHS),
+                    Math.min(through, (span + 1) * SPAN_EPOCHS - 1)))
             .iterator());
   }
 
-  private Stream<Tagged> inSpan(RelationId relation, long span) {
+  /** They are in one span. A large version is read once for each slice, so no other is decoded. */
+  private Stream<Tagged> inEpochs(RelationId relation, long first, long last) {
     List<Batch> found = new ArrayList<>(List.of(Batch.empty(TYPES)));
-    stored.latest().get(key(relation.number(), span), 1, found::add);
-    for (BatchBuilder epoch :
-        unfinished.subMap(span * SPAN_EPOCHS, (span + 1) * SPAN_EPOCHS).values()) {
+    stored
+        .latest()
+        .within(new TimeRange(first, last))
+        .get(key(relation.number(), first / SPAN_EPOCHS), 1, found::add);
+    for (BatchBuilder epoch : unfinished.subMap(first, Math.max(first, last + 1)).values()) {
       Batch all = epoch.build();
       found.add(all.where(row -> longs(all, 0)[row] == relation.number()));
     }
