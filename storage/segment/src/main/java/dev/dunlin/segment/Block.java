@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  * are parsed, so a lookup decodes a few keys and then its own row.
  */
 final class Block {
+  /** A binary search for a key costs as much as to hash so many rows a lane at a time. */
+  private static final int ROWS_FOR_EACH_SEARCH = 32;
+
   final int rowCount;
   final Lane weights;
   private final Shape shape;
   private final Lane[] columns;
   private final @Nullable Entries[] dictionaries;
+  private long @Nullable [] allKeyHashes;
 
   /** The distinct cells of a column of objects. Each is decoded when it is first asked for. */
   static final class Entries {
@@ -111,8 +115,15 @@ final class Block {
     return requireNonNull(dictionaries[column]);
   }
 
+  /** So many keys will be searched for. If they are many, it hashes all of its own at once. */
+  void expectSearches(int count) {
+    if (count > 1 + rowCount / ROWS_FOR_EACH_SEARCH) {
+      allKeyHashes = keyHashes(0, rowCount);
+    }
+  }
+
   long keyHash(int row) {
-    return hash(0, shape.key(), row);
+    return allKeyHashes == null ? hash(0, shape.key(), row) : allKeyHashes[row];
   }
 
   /** Those of the rows from one up to another. It decodes a lane at a time. */
@@ -121,10 +132,16 @@ final class Block {
     long[] words = new long[to - from];
     for (int column : shape.key()) {
       Lane lane = columns[column];
-      if (lane.hasCodes || lane.marks != null) {
-        Arrays.setAll(words, row -> word(column, from + row));
+      if (lane.isCopy() && lane.marks != null) {
+        Arrays.setAll(words, row -> lane.get(from + row));
       } else {
         lane.copyTo(from, to, words, 0);
+      }
+      if (lane.hasCodes) {
+        Entries entries = dictionary(column);
+        for (int row = 0; row < words.length; row++) {
+          words[row] = Hashing.word(entries.get((int) words[row]));
+        }
       }
       for (int row = 0; row < hashes.length; row++) {
         hashes[row] = Hashing.combine(hashes[row], words[row]);

@@ -168,6 +168,7 @@ final class Targets {
 
   /** Lists, in order, the rows of a block that the targets in a range of ranks want. */
   void select(Block block, int fromRank, int toRank, IntArrayList rows) {
+    block.expectSearches(toRank - fromRank);
     int row = 0;
     for (int rank = fromRank; rank < toRank && row < block.rowCount; ) {
       int endRank = rank + 1;

@@ -6,6 +6,7 @@ import dev.dunlin.core.Arc;
 import dev.dunlin.core.Batch;
 import dev.dunlin.core.BatchBuilder;
 import dev.dunlin.core.Folding;
+import dev.dunlin.core.Grouping;
 import dev.dunlin.core.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -46,6 +47,31 @@ class BlockTest {
       assertThat(found.stream().sorted().toList())
           .as("seed %d", seed)
           .isEqualTo(texts(expected.where(row -> wanted.contains(expected.column(0).cell(row)))));
+    }
+  }
+
+  /** A block that is asked for many keys hashes all of its own at once. */
+  @Test
+  void keysOfSeveralColumnsAreFoundWhetherFewOrManyAreWanted() {
+    List<Integer> key = List.of(1, 2, 4);
+    Layout layout = Layout.keyed(key);
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Batch stored = Folding.consolidate(draw(random));
+      LsmTree tree = new LsmTree(_ -> true, SegmentSettings.DEFAULT);
+      EncodedRun run = EncodedRun.of(1, layout, stored, SegmentSettings.DEFAULT);
+      tree.startFrom(new SegmentManifest(1, List.of(Segment.inMemory(List.of(run))), () -> {}));
+      int[] first = Grouping.firstRows(stored.columns(key), stored.size());
+      int oneIn = 1 << random.nextInt(8);
+      Batch keys = stored.where(row -> first[row] == row && row % oneIn == 0);
+
+      List<String> found = new ArrayList<>();
+      tree.open(1, layout)
+          .latest()
+          .get(keys.columns(key), keys.size(), some -> found.addAll(texts(some)));
+      assertThat(found.stream().sorted().toList())
+          .as("seed %d", seed)
+          .isEqualTo(texts(stored.where(row -> first[row] % oneIn == 0)));
     }
   }
 
