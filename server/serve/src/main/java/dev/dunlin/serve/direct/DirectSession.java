@@ -44,7 +44,9 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +55,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One connection of the Java client. It trusts nothing that it reads. */
 public final class DirectSession {
@@ -65,6 +66,7 @@ public final class DirectSession {
   private static final int REQUEST_COST_BYTES = 4096;
   private static final long FRAME_COPIES = 4;
   private static final int NAME_LENGTH_MAX = 200;
+  private static final int TARGETS_MAX = 8;
 
   /** How long a client that broke the protocol has to take the message that says so. */
   private static final Duration FAREWELL = Duration.ofSeconds(2);
@@ -90,11 +92,10 @@ public final class DirectSession {
   /** The cluster that the client has come for, or 0. */
   private long clientsCluster;
 
-  /** The table of the last write. Checking a stamp costs more than decoding a small write. */
-  private @Nullable Target lastTarget;
+  /** The tables of recent writes. Checking a stamp costs more than decoding a small write. */
+  private final Map<RelationId, Target> targets = new HashMap<>();
 
-  private record Target(
-      RelationId origin, long stamp, WeakReference<Catalog> catalog, Described found) {}
+  private record Target(long stamp, WeakReference<Catalog> catalog, Described found) {}
 
   private interface ConfirmedTask {
     /** {@code catalog} throws if the cluster has not vouched for it. */
@@ -387,19 +388,20 @@ public final class DirectSession {
   }
 
   private Described targetOf(Request.Write request, Catalog catalog) {
-    Target target = lastTarget;
+    Target target = targets.get(request.table());
     if (target == null
         || !target.catalog().refersTo(catalog)
-        || target.stamp() != request.stamp()
-        || !target.origin().equals(request.table())) {
+        || target.stamp() != request.stamp()) {
       // An idle connection must not keep an old catalog in memory.
       target =
           new Target(
-              request.table(),
               request.stamp(),
               new WeakReference<>(catalog),
               described(stored(request.table(), catalog), request.stamp(), catalog));
-      lastTarget = target;
+      if (targets.size() == TARGETS_MAX) {
+        targets.clear();
+      }
+      targets.put(request.table(), target);
     }
     return target.found();
   }
