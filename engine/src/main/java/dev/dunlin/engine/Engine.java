@@ -135,7 +135,14 @@ public final class Engine {
             environment,
             settings.checkpoints().within(environment.memory().heapBytes()),
             new FromCheckpointThread());
-    gateway = new Gateway(environment, settings.lifetimes(), membership, checkpointThread, process);
+    gateway =
+        new Gateway(
+            environment,
+            settings.lifetimes(),
+            settings.hasLongEpochs(),
+            membership,
+            checkpointThread,
+            process);
     evacuation = new Evacuation(environment, membership);
     health = new Health(environment, evacuation::setHealth);
     straggling = new Straggling(evacuation::setStraggling);

@@ -33,6 +33,8 @@ public record Settings(
   /** The length of an epoch follows the number of members. */
   public static final long BY_SIZE = 0;
 
+  private static final long LONG_EPOCH_MILLIS = 200;
+
   public static final Settings DEFAULT =
       new Settings(
           BY_SIZE,
@@ -62,6 +64,16 @@ public record Settings(
         lifetimes,
         Placement.LOG_QUORUM,
         Founding.GROUP_SIZE);
+  }
+
+  /**
+   * Whether the operator has chosen to spend waits rather than CPU time. Streams of writes then
+   * share their epoch's record, which with such epochs halves the cost of a light plan. It is not
+   * the default, since results and those acknowledgments are ten times as late. Use it where they
+   * may be. See journal/long-epochs-and-the-route.md.
+   */
+  boolean hasLongEpochs() {
+    return epochMillis >= LONG_EPOCH_MILLIS;
   }
 
   public Settings withLogQuorum(int keepers) {

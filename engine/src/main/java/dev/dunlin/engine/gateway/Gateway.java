@@ -70,11 +70,12 @@ public final class Gateway extends CompositeDatabase {
   public Gateway(
       Environment environment,
       Lifetimes lifetimes,
+      boolean hasLongEpochs,
       MembershipThread membership,
       Archive archive,
       long process) {
     this.membership = membership;
-    context = new GatewayContext(environment);
+    context = new GatewayContext(environment, hasLongEpochs);
     scatterGather = new ScatterGather(context);
     writes = new Writes(context, this::isInTenure);
     acknowledgments = new Acknowledgments(context);

@@ -49,6 +49,10 @@ final class GatewayContext {
   final Inquiries inquiries = new Inquiries(this);
   final Executor queries;
   final Memory memory;
+
+  /** Whether its operator has made epochs long, to save CPU time. */
+  final boolean hasLongEpochs;
+
   private final Environment environment;
 
   /** Starts at random, so that an answer meant for an earlier process matches nothing. */
@@ -95,7 +99,8 @@ final class GatewayContext {
   /** Why this node cannot reach all shards, if it knows that it cannot. Any thread may read it. */
   volatile @Nullable String obstacle;
 
-  GatewayContext(Environment environment) {
+  GatewayContext(Environment environment, boolean hasLongEpochs) {
+    this.hasLongEpochs = hasLongEpochs;
     eventLoop = environment.eventLoop();
     arrivals = new Arrivals(eventLoop);
     clock = new GatewayClock(environment);

@@ -225,7 +225,8 @@ final class PendingWrite {
         !needsTrial
             && kind instanceof WriteKind.Plain
             && splits.size() == 1
-            && WriteBatcher.suits(splits.getFirst(), isStreamed, ring.roster());
+            && WriteBatcher.suits(
+                splits.getFirst(), isStreamed, ring.roster(), gatewayContext.hasLongEpochs);
     unsettled = isUncut ? List.of() : cut(splits, ring);
     long encodedBytes = isUncut ? RowBytes.of(splits.getFirst().request().mutation().rows()) : 0;
     for (ShardWrite shardWrite : unsettled) {

@@ -44,8 +44,9 @@ public final class WriteBatcher implements WriteRoute.Writers {
   private static final int SHARD_ROWS_MAX = 32;
 
   /**
-   * The same for a stream on one hop, where no spare could race. Larger pieces cost no more CPU
-   * than the route, and are acknowledged without waiting for their epoch. See journal/log-first.md.
+   * The same for a stream on one hop, where no spare could race. While epochs are short, larger
+   * pieces cost little more CPU than the route, and are acknowledged without waiting for their
+   * epoch. See journal/log-first.md.
    */
   private static final int UNRACED_SHARD_ROWS_MAX = 8;
 
@@ -94,7 +95,7 @@ public final class WriteBatcher implements WriteRoute.Writers {
    * One that is no part of a {@linkplain Streams stream} does so only if its many small pieces
    * would each cross several hops.
    */
-  static boolean suits(SplitWrite write, boolean isStreamed, Roster roster) {
+  static boolean suits(SplitWrite write, boolean isStreamed, Roster roster, boolean hasLongEpochs) {
     int rowCount = write.request().mutation().rows().size();
     int shardCount = roster.shards().size();
     boolean isWorthIt =
@@ -102,7 +103,9 @@ public final class WriteBatcher implements WriteRoute.Writers {
             ? isStreamed || rowCount <= SHARD_ROWS_MAX * shardCount
             : isStreamed
                 && rowCount >= BULK_ROWS_MIN
-                && (roster.hasGuests() || rowCount <= UNRACED_SHARD_ROWS_MAX * shardCount);
+                && (roster.hasGuests()
+                    || hasLongEpochs
+                    || rowCount <= UNRACED_SHARD_ROWS_MAX * shardCount);
     return isWorthIt
         && write.request().mutation() instanceof Mutation.Put put
         && !put.isPartial()

@@ -77,7 +77,8 @@ final class LoneGateway implements Cluster, Loop {
                 () -> 0,
                 () -> 0,
                 () -> 0,
-                null));
+                null),
+            /* hasLongEpochs= */ false);
     List<Member> members =
         IntStream.rangeClosed(1, 3)
             .mapToObj(n -> new Member(new NodeId(n), "node" + n, "machine" + n, "zone"))

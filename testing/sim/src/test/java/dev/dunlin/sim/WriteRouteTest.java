@@ -233,7 +233,7 @@ class WriteRouteTest {
 
   @Test
   void onOneHopOnlyAStreamWithFewRowsForEachShardWaitsForItsEpoch() {
-    Console small = Console.quick(3, Settings.DEFAULT.withEpochMillis(500), 1L << 30);
+    Console small = Console.quick(3, Settings.DEFAULT.withEpochMillis(190), 1L << 30);
     Checker audit = new Checker(small.cluster);
     Database database = small.cluster.processes().getFirst().database();
     small.define(database, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT)");
@@ -244,12 +244,32 @@ class WriteRouteTest {
     }
     // With ten rows for each shard, a stream's writes do not wait either.
     assertThat(small.outcomes(stream(database, 60))).containsOnly(Console.DONE);
-    assertThat(small.scheduler.nowMicros() - startMicros).isLessThan(250 * MILLISECOND);
+    assertThat(small.scheduler.nowMicros() - startMicros).isLessThan(95 * MILLISECOND);
 
     long recordsBefore = audit.inputRecordCount();
     assertThat(small.outcomes(stream(database, rowCount))).containsOnly(Console.DONE);
     // In pieces, each write would have a record on three replicas of six shards.
     assertThat(audit.inputRecordCount() - recordsBefore).isLessThan(4 * 18);
+  }
+
+  @Test
+  void underLongEpochsEveryStreamSharesItsRecordsButLoneWritesDoNotWait() {
+    Console small = Console.quick(3, Settings.DEFAULT.withEpochMillis(500), 1L << 30);
+    Checker audit = new Checker(small.cluster);
+    Database database = small.cluster.processes().getFirst().database();
+    small.define(database, "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT)");
+    int rowCount = 600;
+    long startMicros = small.scheduler.nowMicros();
+    for (int count = 0; count < 5; count++) {
+      small.await(database.write(put("t", 0, rowCount, count)));
+    }
+    assertThat(small.scheduler.nowMicros() - startMicros).isLessThan(250 * MILLISECOND);
+
+    long recordsBefore = audit.inputRecordCount();
+    assertThat(small.outcomes(stream(database, rowCount))).containsOnly(Console.DONE);
+    assertThat(audit.inputRecordCount() - recordsBefore).isLessThan(4 * 18);
+    assertThat(small.read(database, "SELECT k FROM t WHERE v = 29", true).rows().size())
+        .isEqualTo(rowCount);
   }
 
   private List<CompletableFuture<Database.Saved>> stream(Database database, int rowCount) {
