@@ -14,7 +14,6 @@ import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.shard.WorkerThread;
-import dev.dunlin.engine.replica.epoch.Sizing;
 import dev.dunlin.engine.replica.epoch.Straggling;
 import dev.dunlin.engine.replica.resident.LocalShard;
 import dev.dunlin.engine.replica.resident.LocalShards;
@@ -402,7 +401,7 @@ public final class Engine {
   }
 
   private void adopt(Roster roster) {
-    syncPace.setSlack(Sizing.slackMillis(roster));
+    syncPace.follow(roster, roster.memberAt(address).map(Member::id));
     // What has gathered belongs to the last roster.
     log.flush();
     if (newest == null || roster.levels().floor() > newest.levels().floor()) {

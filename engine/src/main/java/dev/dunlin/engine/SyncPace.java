@@ -1,11 +1,16 @@
 package dev.dunlin.engine;
 
 import dev.dunlin.core.Loop;
+import dev.dunlin.core.NodeId;
+import dev.dunlin.engine.replica.epoch.Sizing;
+import dev.dunlin.overlay.Roster;
+import java.util.Optional;
 
 /**
  * Decides when the log starts a sync. A large write, or the close of an epoch, reaches a node in
  * waves: for the shards that it owns, and then from each owner whose replicas it keeps. One sync
- * and one acknowledgment for all the waves are worth a short wait. A lone record does not wait.
+ * and one acknowledgment for all the waves are worth a short wait. It ends once all the logs that
+ * the node keeps have their part. A lone record does not wait.
  */
 final class SyncPace {
   /** So many shards at once mean that other nodes have their part of the same write or epoch. */
@@ -19,6 +24,8 @@ final class SyncPace {
   private final Loop eventLoop;
   private final Runnable flush;
   private long gapMillis;
+  private long logCount;
+  private long syncCount;
   private long startedAtMillis;
   private boolean isWaiting;
   private boolean isDue;
@@ -29,33 +36,41 @@ final class SyncPace {
     this.flush = flush;
   }
 
-  void setSlack(long millis) {
-    gapMillis = millis / GAPS_IN_SLACK;
+  void follow(Roster roster, Optional<NodeId> self) {
+    gapMillis = Sizing.slackMillis(roster) / GAPS_IN_SLACK;
+    logCount =
+        roster.shards().stream()
+            .filter(shard -> self.filter(shard::isLogHeldBy).isPresent())
+            .count();
   }
 
   /** Whether to start a sync now, for which so many shards wait. */
   boolean mayStart(int shardCount) {
-    if (isWaiting) {
-      return false;
-    }
     long now = eventLoop.nowMillis();
+    boolean awaitsWaves = shardCount >= WAVE_SHARDS_MIN && shardCount < logCount;
     long waitMillis =
         Math.max(
-            shardCount < WAVE_SHARDS_MIN ? 0 : WAVE_MILLIS,
-            Math.min(gapMillis, startedAtMillis + gapMillis - now));
+            awaitsWaves ? WAVE_MILLIS : 0, Math.min(gapMillis, startedAtMillis + gapMillis - now));
     if (isDue || waitMillis == 0) {
       startedAtMillis = now;
+      syncCount++;
+      isWaiting = false;
       return true;
     }
-    isWaiting = true;
-    eventLoop.schedule(waitMillis, this::endWait);
+    if (!isWaiting) {
+      isWaiting = true;
+      long sync = syncCount;
+      eventLoop.schedule(waitMillis, () -> endWaitFor(sync));
+    }
     return false;
   }
 
-  private void endWait() {
-    isWaiting = false;
-    isDue = true;
-    flush.run();
-    isDue = false;
+  private void endWaitFor(long sync) {
+    if (sync == syncCount) {
+      isWaiting = false;
+      isDue = true;
+      flush.run();
+      isDue = false;
+    }
   }
 }
