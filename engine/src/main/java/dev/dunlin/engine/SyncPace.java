@@ -41,7 +41,7 @@ final class SyncPace {
     long now = eventLoop.nowMillis();
     long waitMillis =
         Math.max(
-            shardCount < WAVE_SHARDS_MIN ? 0 : WAVE_MILLIS,
+            shardCount < WAVE_SHARDS_MIN || dev.dunlin.core.Trials.has("nowave") ? 0 : WAVE_MILLIS,
             Math.min(gapMillis, startedAtMillis + gapMillis - now));
     if (isDue || waitMillis == 0) {
       startedAtMillis = now;

@@ -100,7 +100,7 @@ public final class WriteBatcher implements WriteRoute.Writers {
     boolean isWorthIt =
         roster.places().radices().size() > 1
             ? isStreamed || rowCount <= SHARD_ROWS_MAX * shardCount
-            : isStreamed
+            : dev.dunlin.core.Trials.has("route") || isStreamed
                 && rowCount >= BULK_ROWS_MIN
                 && (roster.hasGuests() || rowCount <= UNRACED_SHARD_ROWS_MAX * shardCount);
     return isWorthIt

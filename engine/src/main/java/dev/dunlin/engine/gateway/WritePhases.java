@@ -98,6 +98,11 @@ final class WritePhases {
   }
 
   void start(PendingWrite write) {
+    if (dev.dunlin.core.Trials.has("notrial") && write.wantsWhole && write.kind instanceof WriteKind.Plain) {
+      // A bound: nothing has weighed the stored rows that its pieces may read.
+      begin(write, PendingWrite.Phase.COMMITTING);
+      return;
+    }
     begin(write, write.needsTrial ? PendingWrite.Phase.TRYING : PendingWrite.Phase.SAVING);
   }
 

@@ -45,7 +45,9 @@ final class KeyByKey {
   Outcome apply(Shard shard, long epoch) {
     Batch rows = rowsOn(shard);
     return apply(
-        rows, rows, epoch, table::judgeFor, (judge, effects) -> table.apply(epoch, judge, effects));
+        rows, rows, epoch,
+        // A bound: a repeat that has lost its outcome would be saved again.
+        dev.dunlin.core.Trials.has("nolookup") && dev.dunlin.plan.RowIds.widthIn(table.definition()) > 0 && write.mutation() instanceof dev.dunlin.plan.Mutation.Put ? _ -> table.judgeOfEmpty() : table::judgeFor, (judge, effects) -> table.apply(epoch, judge, effects));
   }
 
   /** The same for only some of its {@link #rowsOn rows}, whose effects go elsewhere. */

@@ -181,11 +181,11 @@ public final class Pace {
     } else if (epoch <= wantedAtOnce) {
       millis = hurriedMillis;
     } else if (epoch <= wantedInTime) {
-      millis = length.millis();
+      millis = dev.dunlin.core.Trials.has("long") ? 500 : length.millis();
     } else if (epoch <= wantedForReader) {
       millis = length.millisForReader();
     } else if (epoch <= wanted || isCutAwaited) {
-      millis = epochMillis;
+      millis = dev.dunlin.core.Trials.has("long") ? 500 : epochMillis;
     }
     long stretched = (long) Math.ceil(STRETCH * Math.max(usualMillis, (double) epochMillis));
     return closedAtMillis + (isBehind ? Math.max(millis, stretched) : millis);
