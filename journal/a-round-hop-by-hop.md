@@ -19,3 +19,62 @@ In one epoch of 11, each runner and link notes its steps in a flight recording. 
 | wire | TLS, both kernels and both tunnels, by clocks that are good to about 3 ms |
 | socket | from the last data that the receiver's kernel got, to the read |
 | take, decode | the receiver's work on the message, and on the whole delivery |
+
+A killed node loses its recording, so the paths through it are missing, and those that are left may be the quicker ones. A route is taken to need another if it nearly always follows that, so some of a worker's time may be counted for the wrong round.
+
+## What 800 nodes showed
+
+This was `949899dbe`, with settings that took turns. It had 200 virtual machines of four cores with four nodes each, and 1.5 million events/s. The hosts took 5% of the median machine, and 28% at the 90th percentile.
+With the default settings, epochs were 271 ms apart, and half of the owners had the last changes 600 ms after the first close.
+
+**The hops were not the cost.** The barrier's three took 15 ms together, and a message spent 3 ms on the wire at the median, and about 60 at p99.
+These are the means of seven paths to a typical owner, in ms. The second column has four paths of a turn with two runners for each shard.
+
+| part | three runners | two |
+|---|---|---|
+| the slowest shard's close and commit | 259 | 152 |
+| the slowest worker of each later round | 247 | 190 |
+| wire and socket, over about 14 hops | 139 | 217 |
+| link | 55 | 30 |
+| packing and decoding, with their queues | 100 | 134 |
+| hedges | 31 | 23 |
+
+So few paths show only the order of the parts. The steps of all 143 epochs agree on the first: the median shard had sent its barrier after 25 ms, and half of the owners had all barriers after 196.
+
+1. **Every epoch waits for the slowest of 266 closes.** That owner was mostly on one of ten machines whose hosts took 30 to 58%, or in a collection. A takeover ended the wait only after 120 to 240 ms.
+2. **The slow workers were on full machines.** A tenth of the machines were under 20% idle, some with little stolen time and slower processors. Their spares rested. So a shard whose owner was there had one quick runner at best, and some had none.
+3. **The median machine was 68% busy.** An owner's event loop ran for 15% of the time, and waited for a core for 20%. The compiler still took a tenth of each machine.
+4. **The writes went both ways in nearly every epoch.** The median shard's part was a third of a relay's limit. But one of 266 was over it, and that sends the round along the grid too. The grid had 30% of all messages, with the largest exchange.
+5. **A hop was sent 1.4 to 1.6 times,** but for the way up to a relay. For a third of the repeats, the other runner's word had come while the rows were being packed.
+6. **An owner on a starved machine got each result 150 to 200 ms after the others,** in its wire and its socket.
+
+### Short epochs gained nothing
+
+Epochs shrank whenever the median machine was under 65% busy, and grew again about 20 s later. These are the times to finish at the full rate, by the median length of the last eight epochs.
+
+| turn | epochs' length, ms | count | time to finish: median | 90% | longest |
+|---|---|---|---|---|---|
+| two runners | under 250 | 107 | 821 | 1,261 | 1,653 |
+| | over 310 | 15 | 755 | 1,129 | 1,153 |
+| two runners, no relays | over 310 | 108 | 672 | 902 | 1,102 |
+
+Half as many rows should finish sooner, and they did not. We take it that the full machines queued. That is not proven, since a slow epoch also makes the next one long, and the last row differs in two ways.
+
+## What we changed
+
+| change | what it gains |
+|---|---|
+| With spares, an epoch lasts at least half the median time to finish, up to the old limit | Meant to shorten the tail, and not the median |
+| A relay takes four times as much of the write route as of others | By the counts above, a sixth of all messages |
+| A runner keeps a hop that a mate has sent while it was packing | By the trace, a tenth of the sends on the later hops |
+
+## What we did not keep
+
+**Three relays for each row** (`f5508869f`). Before the run we blamed a relay's burst: nine shards' rows to three runners are 3 MB, through one tunnel. So the relays of a row shared out the other rows, which cut the burst to a third, for two thirds more messages.
+It passed the trees' tests of right delivery, and never ran on machines. The trace showed that the heaviest routes had already left the relays, and that a tunnel pays for packets far more than for bytes.
+
+**The same for heavy routes alone,** in place of the grid, would take 25 frames for 95, and half as many bytes again. We put the gain at 1% of a machine, and did not build it.
+
+**Slow owners could close early,** without calling the others, when the last barrier has left them time. That might gain 100 ms, and nothing against a collection. It was not built.
+
+**The simulator at full size.** `CrowdedCluster` with 798 nodes took 77 s to start, and had not run its 10 s of warm-up four minutes later. It also has no tunnel that a machine's nodes share.
