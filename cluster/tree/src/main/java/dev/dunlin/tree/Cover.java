@@ -39,6 +39,10 @@ final class Cover {
     return parts.get(index) != null;
   }
 
+  boolean isEmpty() {
+    return missing == parts.size();
+  }
+
   boolean lacksOne() {
     return missing == 1;
   }

@@ -128,6 +128,11 @@ public final class Trees {
       return false;
     }
 
+    /** Whether a route's rounds may wait a little for others, and be waited for. */
+    default boolean goesInConvoy(int route) {
+      return false;
+    }
+
     /** The first word from another node has come for this route and epoch. */
     void heard(int route, long epoch);
 
@@ -147,7 +152,7 @@ public final class Trees {
   private final Crew crew;
   private final Station station;
   private final Grid grid;
-  private final Offload offload;
+  private final Convoys convoys;
   private final Outbox out;
   private final Map<ShardId, Integer> owned = new HashMap<>();
   private final Delivery nothing;
@@ -163,7 +168,6 @@ public final class Trees {
 
   /** {@code self} is an owner, or a spare. A spare's deliveries are for all its owner's shards. */
   public Trees(NodeId self, Ring ring, Grid grid, Racing racing, Offload offload, Outbox out) {
-    this.offload = offload;
     this.grid = grid;
     this.out = out;
     crew = new Crew(self, ring.roster(), grid, racing);
@@ -175,6 +179,7 @@ public final class Trees {
     nothing = new Delivery(Collections.nCopies(owned.size(), List.of()), List.of());
     station = new Station(owner, ring, grid);
     rounds = new Rounds(station, this::opened);
+    convoys = new Convoys(crew, offload, out);
     hedges = new Hedges(crew, out, this::release);
     packer =
         new Packer(station, crew, owned.size(), ring.roster().hasGuests(), out, new FromPacker());
@@ -262,6 +267,7 @@ public final class Trees {
 
   private void widen(Round round) {
     round.isWide = true;
+    convoys.leave(round);
     List<Part> own = round.own;
     if (own != null) {
       round.own = null;
@@ -375,6 +381,7 @@ public final class Trees {
    */
   public void forgetBefore(long epoch) {
     rounds.forgetBefore(epoch);
+    convoys.forgetBefore(epoch);
   }
 
   /** A checkpoint of this epoch is completed, so no replay needs the rounds up to it. */
@@ -390,6 +397,7 @@ public final class Trees {
   }
 
   private void opened(Round round) {
+    convoys.opened(round);
     if (asks != null) {
       asks.opened(round);
     }
@@ -410,14 +418,20 @@ public final class Trees {
     }
     List<Part> parts = cover.take();
     trace(round, stop, HopStep.COVERED, 0);
-    if (!stop.isLast) {
-      forward(round, station.after(round, stop), parts);
-      return;
-    }
+    convoys.covered(
+        round,
+        stop,
+        stop.isLast
+            ? () -> deliver(round, stop, parts)
+            : () -> forward(round, station.after(round, stop), parts));
+  }
+
+  private void deliver(Round round, Stop stop, List<Part> parts) {
     if (round.deliveredAtMillis.isPresent()) {
       return;
     }
     round.deliveredAtMillis = OptionalLong.of(out.nowMillis());
+    convoys.leave(round);
     if (asks == null) {
       // Every other cover here feeds this one, so all of them are done too.
       rounds.finish(round);
@@ -451,7 +465,7 @@ public final class Trees {
   /** Merges some rows and works on them, on any thread, and then runs what that returns. */
   private void withRows(
       long bytes, Supplier<List<LaneRows>> rows, Function<List<LaneRows>, Runnable> work) {
-    offload.run(
+    convoys.run(
         bytes,
         () -> {
           try {

@@ -244,6 +244,11 @@ final class Forest {
       }
 
       @Override
+      public boolean goesInConvoy(int route) {
+        return route != CALLED_ROUTE;
+      }
+
+      @Override
       public boolean isCalled(int route) {
         return route == CALLED_ROUTE;
       }

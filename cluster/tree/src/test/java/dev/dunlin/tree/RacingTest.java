@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RacingTest {
   private static final int NODES = 33;
   private static final int CROWDED_SHARDS = 9;
+  private static final int OTHER_ROUTE = 1;
   private static final long MENDING_MILLIS = 7_800;
 
   private final Random random = new Random(1);
@@ -94,6 +95,36 @@ class RacingTest {
     forest.runFor(1_000, random);
 
     requireDelivered(forest, forest.trees.keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void aRoundWaitsAtTheRelaysForAnotherThatIsUnderWay(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    Shard late = sendOtherRouteButForOne(forest);
+    runRound(forest, forest.owners()::contains);
+    forest.runFor(Forest.RACING.hedgeMillis() - 1, random);
+    assertThat(forest.delivered).isEmpty();
+
+    forest.send(late, OTHER_ROUTE, 1, List.of());
+    forest.drain(random);
+
+    requireDelivered(forest, forest.owners());
+    assertThat(forest.delivered.keySet())
+        .containsAll(
+            forest.owners().stream().map(owner -> new Forest.Key(owner, OTHER_ROUTE, 1)).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void aRoundThatIsStuckHoldsAnotherUpOnlyBriefly(int width) {
+    Forest forest = new Forest(rosterOf(width));
+    var _ = sendOtherRouteButForOne(forest);
+    runRound(forest, _ -> true);
+    forest.runFor(RelayPaths.HOPS * (Forest.RACING.hedgeMillis() + 1), random);
+
+    requireDelivered(forest, forest.trees.keySet());
+    assertThat(forest.delivered.keySet()).noneMatch(key -> key.route() == OTHER_ROUTE);
   }
 
   /** As when their machine freezes, with all that was for other machines still in its queues. */
@@ -419,6 +450,14 @@ class RacingTest {
       send.run();
       forest.step(random);
     }
+  }
+
+  /** Returns the shard that has not sent. */
+  private static Shard sendOtherRouteButForOne(Forest forest) {
+    List<Shard> shards = forest.roster.shards();
+    shards.stream().skip(1).forEach(shard -> forest.send(shard, OTHER_ROUTE, 1, List.of()));
+    forest.drain(new Random(2));
+    return shards.getFirst();
   }
 
   /** Each of these runners has got just what is meant for its shard and its owner. */
