@@ -40,6 +40,11 @@ At first it filled with ranges that producers had passed: 5.6 MB in the model. A
 Only dated producers are stored so, which the Java client and the gateways are. They last minutes, so a miss reads only the newest runs. A hundred thousand tills with lasting names would each miss, and read a day's runs.
 Commands of levels 5 and 6 replay into the old store, and lookups ask both.
 
+## Retries among 800 nodes
+
+There some client retries in nearly every epoch, and each retry read its whole range from the last 64 epochs. On three profiled nodes that took as long as applying all new writes: 8% of the worker, in the step that every exchange waits for.
+A cached range now also has the epochs of its last 64 writes, until the cache is half full. A retry at the end of a range of 1,000 allocated 479 kB, and now 3. Forgetting a write clears its entry, so the cache still decides nothing.
+
 ## Tests
 
 `PlainOutcomesTest` bounds the size, and compares answers with a map through forgetting, reopening and a cache of two ranges. `BackupCasesTest` repeats a write in a restored cluster.

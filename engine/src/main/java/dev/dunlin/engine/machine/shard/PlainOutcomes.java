@@ -34,8 +34,8 @@ import java.util.Set;
  * together and share one copy of the name.
  *
  * <p>Bloom filters therefore know only ranges. To tell a new sequence with no read, it caches a
- * bitmap of each range in use. A dated producer lasts only minutes, so those ranges are few, and
- * lie in the newest runs. See journal/remembered-outcomes.md.
+ * bitmap of each range in use, and the epochs of its latest writes. A dated producer lasts only
+ * minutes, so those ranges are few, and lie in the newest runs. See journal/remembered-outcomes.md.
  */
 final class PlainOutcomes implements OutcomeRows {
   /** Epoch, producer, range, and offset. */
@@ -44,8 +44,13 @@ final class PlainOutcomes implements OutcomeRows {
   /** Part of the stored format. */
   private static final int OFFSET_BITS = 10;
 
-  /** What a cached range takes besides its producer's name. */
-  private static final int RANGE_BYTES = 280;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+
+  /** What a cached range takes besides its producer's name and its latest writes. */
+  private static final int RANGE_BYTES = 312;
+
+  /** About three seconds of a busy client's writes. A cache that is half full keeps only one. */
+  private static final int LATEST_COUNT = 64;
 
   /** Most repeats are retries, which come within so many epochs. */
   private static final int RETRY_EPOCHS = 64;
@@ -58,9 +63,41 @@ final class PlainOutcomes implements OutcomeRows {
     static Range at(Batch rows, int row) {
       return new Range((String) requireNonNull(rows.column(1).cell(row)), longs(rows, 2)[row]);
     }
+  }
 
-    long bytes() {
-      return RANGE_BYTES + (long) producer.length();
+  /** What is cached of a range. */
+  private static final class Known {
+    private static final long NONE = 0;
+
+    /** A forgotten write keeps its bit, so only a clear bit proves anything. */
+    final BitSet offsets = new BitSet(1 << OFFSET_BITS);
+
+    /** The epochs and offsets of some writes that are stored, so that a retry needs no read. */
+    private final long[] latest;
+
+    Known(int latestCount) {
+      latest = new long[latestCount];
+    }
+
+    long bytes(Range range) {
+      return RANGE_BYTES + range.producer().length() + (long) Long.BYTES * latest.length;
+    }
+
+    void add(int offset, long epoch) {
+      offsets.set(offset);
+      int slot = offset % latest.length;
+      latest[slot] = Math.max(latest[slot], epoch << OFFSET_BITS | offset);
+    }
+
+    void forget(int offset) {
+      latest[offset % latest.length] = NONE;
+    }
+
+    OptionalLong epochIfLatest(int offset) {
+      long entry = latest[offset % latest.length];
+      return entry != NONE && (entry & OFFSET_MASK) == offset
+          ? OptionalLong.of(entry >> OFFSET_BITS)
+          : OptionalLong.empty();
     }
   }
 
@@ -70,11 +107,8 @@ final class PlainOutcomes implements OutcomeRows {
   /** The epochs of the writes that are yet to be flushed. */
   private final Map<WriteId, Long> open = new LinkedHashMap<>();
 
-  /**
-   * The least recently used comes first. Each has a bit for every stored offset of its range. A
-   * forgotten write keeps its bit, so only a clear bit proves anything.
-   */
-  private final SequencedMap<Range, BitSet> cache = new LinkedHashMap<>(16, 0.75f, true);
+  /** The least recently used comes first. */
+  private final SequencedMap<Range, Known> cache = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The stored epochs that {@link #removeKnown} last found. Each repeat asks for its own next. */
   private final Map<WriteId, Long> repeats = new HashMap<>();
@@ -146,9 +180,9 @@ final class PlainOutcomes implements OutcomeRows {
     open.forEach((id, savedIn) -> {
       Range range = Range.of(id);
       added.add(1, savedIn, range.producer(), range.number(), (long) offsetOf(id));
-      BitSet bitmap = cache.get(range);
-      if (bitmap != null) {
-        bitmap.set(offsetOf(id));
+      Known known = cache.get(range);
+      if (known != null) {
+        known.add(offsetOf(id), savedIn);
       }
     });
     Batch rows = added.build();
@@ -162,19 +196,27 @@ final class PlainOutcomes implements OutcomeRows {
   @Override
   public void remove(long epoch, Batch rows) {
     repeats.clear();
+    for (int row = 0; row < rows.size(); row++) {
+      Known known = cache.get(Range.at(rows, row));
+      if (known != null) {
+        known.forget((int) longs(rows, 3)[row]);
+      }
+    }
     stored.add(epoch, rows.negate());
   }
 
   private Map<WriteId, Long> storedEpochsOf(Collection<WriteId> ids) {
-    Map<Range, BitSet> bitmaps = bitmapsOf(ids);
+    Map<Range, Known> byRange = knownOf(ids);
     Set<WriteId> sought = new LinkedHashSet<>();
+    Map<WriteId, Long> epochs = new HashMap<>();
     for (WriteId id : ids) {
-      BitSet bitmap = bitmaps.get(Range.of(id));
-      if (bitmap != null && bitmap.get(offsetOf(id))) {
-        sought.add(id);
+      Known known = byRange.get(Range.of(id));
+      if (known != null && known.offsets.get(offsetOf(id))) {
+        known
+            .epochIfLatest(offsetOf(id))
+            .ifPresentOrElse(epoch -> epochs.put(id, epoch), () -> sought.add(id));
       }
     }
-    Map<WriteId, Long> epochs = new HashMap<>();
     if (!sought.isEmpty()) {
       find(sought, rows().within(TimeRange.since(lastFlushedEpoch - RETRY_EPOCHS)), epochs);
     }
@@ -202,26 +244,27 @@ final class PlainOutcomes implements OutcomeRows {
   }
 
   /** Those of the ranges of some writes, in one lookup at most. A range with no rows has none. */
-  private Map<Range, BitSet> bitmapsOf(Collection<WriteId> ids) {
-    Map<Range, BitSet> bitmaps = HashMap.newHashMap(ids.size());
+  private Map<Range, Known> knownOf(Collection<WriteId> ids) {
+    Map<Range, Known> byRange = HashMap.newHashMap(ids.size());
     Set<Range> missing = new LinkedHashSet<>();
     for (WriteId id : ids) {
       Range range = Range.of(id);
-      BitSet cached = cache.get(range);
+      Known cached = cache.get(range);
       if (cached == null) {
         missing.add(range);
       } else {
-        bitmaps.put(range, cached);
+        byRange.put(range, cached);
       }
     }
     if (!missing.isEmpty()) {
-      bitmaps.putAll(load(missing));
+      byRange.putAll(load(missing));
     }
-    return bitmaps;
+    return byRange;
   }
 
-  private Map<Range, BitSet> load(Set<Range> ranges) {
-    Map<Range, BitSet> loaded = new LinkedHashMap<>();
+  private Map<Range, Known> load(Set<Range> ranges) {
+    Map<Range, Known> loaded = new LinkedHashMap<>();
+    int latestCount = cacheBytes < cacheBytesMax / 2 ? LATEST_COUNT : 1;
     rows()
         .get(
             keysOf(ranges),
@@ -229,18 +272,21 @@ final class PlainOutcomes implements OutcomeRows {
             rows -> {
               for (int row = 0; row < rows.size(); row++) {
                 loaded
-                    .computeIfAbsent(Range.at(rows, row), _ -> new BitSet(1 << OFFSET_BITS))
-                    .set((int) longs(rows, 3)[row]);
+                    .computeIfAbsent(Range.at(rows, row), _ -> new Known(latestCount))
+                    .add((int) longs(rows, 3)[row], longs(rows, 0)[row]);
               }
             });
     cache.putAll(loaded);
+    loaded.forEach((range, known) -> cacheBytes += known.bytes(range));
     for (Range range : loaded.keySet()) {
       // Sequences rise, so a producer seldom returns further than to the range before.
       Range passed = new Range(range.producer(), range.number() - 2);
-      cacheBytes += cache.remove(passed) == null ? range.bytes() : 0;
+      Known dropped = cache.remove(passed);
+      cacheBytes -= dropped == null ? 0 : dropped.bytes(passed);
     }
     while (cacheBytes > cacheBytesMax) {
-      cacheBytes -= cache.pollFirstEntry().getKey().bytes();
+      Map.Entry<Range, Known> oldest = cache.pollFirstEntry();
+      cacheBytes -= oldest.getValue().bytes(oldest.getKey());
     }
     return loaded;
   }
@@ -252,6 +298,6 @@ final class PlainOutcomes implements OutcomeRows {
   }
 
   private static int offsetOf(WriteId id) {
-    return (int) (id.sequence() & ((1 << OFFSET_BITS) - 1));
+    return (int) (id.sequence() & OFFSET_MASK);
   }
 }

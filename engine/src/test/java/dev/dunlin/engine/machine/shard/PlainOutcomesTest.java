@@ -75,9 +75,29 @@ class PlainOutcomesTest {
     assertThat(bytes / repeated.size()).isLessThan(15_000);
   }
 
-  /** With the smaller memtables, the cache holds only two of the ranges in use. */
+  /** Among 800 nodes, some client's node is late in nearly every epoch. */
+  @Test
+  void aRetryOfARecentWriteReadsNothing() {
+    DeduplicationStore store = new DeduplicationStore(SavedTree.empty());
+    String client = WriteId.dated("java-1", 0);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long bytes = 0;
+    for (long epoch = 1; epoch <= 1000; epoch++) {
+      List<WriteId> ids = List.of(new WriteId(client, epoch), new WriteId(client, epoch - 20));
+      long before = threads.getCurrentThreadAllocatedBytes();
+      Set<WriteId> unseen = store.unseenOf(ids);
+      bytes = threads.getCurrentThreadAllocatedBytes() - before;
+      assertThat(unseen).isEqualTo(Set.copyOf(epoch > 20 ? ids.subList(0, 1) : ids));
+      store.rememberUsual(ids.getFirst(), epoch);
+      var _ = store.close(epoch);
+    }
+
+    assertThat(bytes).isLessThan(8_000);
+  }
+
+  /** With the smaller memtables, the cache holds only one or a few of the ranges in use. */
   @ParameterizedTest
-  @ValueSource(ints = {8, 65_536})
+  @ValueSource(ints = {8, 24, 65_536})
   void repeatsGetTheirFirstAnswerUntilTheyAreForgotten(int memtableRows) {
     Random random = new Random(memtableRows);
     SavedTree saved = new SavedTree(new SegmentSettings(16, memtableRows, 64));
