@@ -60,6 +60,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [a-round-hop-by-hop](a-round-hop-by-hop.md) | Which messages a result waits for among 800 nodes, and where their time goes | |
 | [bytes-between-nodes](bytes-between-nodes.md) | Where an event's 2,800 bytes go, why links use zstd, and what did not help | |
 | [how-many-runners](how-many-runners.md) | Three, two or one runners among 800 nodes, what a node sends, and checkpoints that came in one burst | |
+| [convoys](convoys.md) | What 800 real nodes send, and keeping the routes of one depth in one frame | |
 | [compiling-on-many-nodes](compiling-on-many-nodes.md) | What the compilers do in a node's first minutes, and five ways to make them do less | |
 
 ## Failover and moves

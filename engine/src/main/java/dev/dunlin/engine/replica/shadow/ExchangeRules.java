@@ -67,15 +67,15 @@ public abstract class ExchangeRules implements Trees.Outbox {
   }
 
   /** A shard closes an epoch early once another has. */
+  @Override
+  public final boolean isCalled(int route) {
+    return route == Routes.BARRIER;
+  }
+
   /** An epoch's other rounds begin only after these, so nothing could join them. */
   @Override
   public final boolean goesInConvoy(int route) {
     return route != Routes.BARRIER && route != Routes.WRITES && route != Routes.HANDSHAKE;
-  }
-
-  @Override
-  public final boolean isCalled(int route) {
-    return route == Routes.BARRIER;
   }
 
   @Override
