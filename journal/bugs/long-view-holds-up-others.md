@@ -11,4 +11,8 @@ Nodes now plan it [off their event loops](../definitions-in-a-large-catalog.md#o
 
 **Test.** `OvertakenStatementsTest.aViewWhosePlanningOutlastsItsTimeOutIsNeverLogged`, which failed before. `long_view_holds_up_others` is expected to fail.
 
+**A second attempt.** A profile of the nodes' planning had a quarter in compiling, a fifth in counting the same huge expression's nodes, and an eighth in finding functions. The count now stops at its bound, and two hot walks lost their streams and copies.
+On three new nodes that shared four busy cores, in turn, the longest write took 0.78 and 0.64 s before, and 0.61 and 0.49 s after. The planning's CPU was 0.55 and 0.41 s on a node before, and 0.39 and 0.47 s after, so the gain is within the noise.
+Beside a compiler the old code held a write for 1.5 s. The time is still linear in the view, so a longer one or a slower machine passes 2 s. Only a definition that governs from a later epoch would end that, and it was not built.
+
 **Cost.** A long trial pauses for a millisecond between its steps.

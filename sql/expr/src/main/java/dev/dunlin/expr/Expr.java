@@ -86,11 +86,17 @@ public sealed interface Expr {
   /** The input columns that this expression reads. */
   default BitSet inputs() {
     BitSet read = new BitSet();
+    addInputsTo(read);
+    return read;
+  }
+
+  private void addInputsTo(BitSet read) {
     if (this instanceof Input input) {
       read.set(input.index());
     } else if (this instanceof Call call) {
-      call.arguments().forEach(argument -> read.or(argument.inputs()));
+      for (Expr argument : call.arguments()) {
+        argument.addInputsTo(read);
+      }
     }
-    return read;
   }
 }

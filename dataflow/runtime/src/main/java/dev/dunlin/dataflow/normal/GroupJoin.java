@@ -92,7 +92,7 @@ final class GroupJoin {
   private static Optional<Side> with(Side side, FilterProject rows) {
     boolean isSmall =
         Stream.concat(Stream.of(Ops.and(List.copyOf(rows.conditions()))), rows.columns().stream())
-            .allMatch(each -> Normaliser.nodeCount(each) <= EXPRESSION_NODES_MAX);
+            .allMatch(each -> Normaliser.hasAtMost(EXPRESSION_NODES_MAX, each));
     return isSmall ? Optional.of(new Side(side.groups(), rows, List.of())) : Optional.empty();
   }
 

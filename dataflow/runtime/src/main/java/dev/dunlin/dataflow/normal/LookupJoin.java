@@ -47,7 +47,7 @@ final class LookupJoin {
         Step.concat(
             JoinSharing.shift(right.lifted(), leftWidth),
             FilterProject.through(conditions.within(), Step.concat(left.columns(), rightColumns)));
-    if (Normaliser.nodeCount(Ops.and(own)) > CONDITION_NODES_MAX) {
+    if (!Normaliser.hasAtMost(CONDITION_NODES_MAX, Ops.and(own))) {
       return Optional.empty();
     }
     FilterProject rows = operators.share(join).filter(left.lifted());

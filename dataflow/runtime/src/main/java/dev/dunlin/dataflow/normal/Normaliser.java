@@ -163,13 +163,22 @@ public final class Normaliser {
   }
 
   static boolean isSmall(Expr expression) {
-    return nodeCount(expression) <= COLUMN_NODES_MAX;
+    return hasAtMost(COLUMN_NODES_MAX, expression);
   }
 
-  static int nodeCount(Expr expression) {
-    return expression instanceof Expr.Call call
-        ? 1 + call.arguments().stream().mapToInt(Normaliser::nodeCount).sum()
-        : 1;
+  /** It counts no further than that, since a huge expression is asked about many times. */
+  static boolean hasAtMost(int nodeCount, Expr expression) {
+    return nodesLeft(nodeCount, expression) >= 0;
+  }
+
+  private static int nodesLeft(int nodeCount, Expr expression) {
+    int left = nodeCount - 1;
+    if (expression instanceof Expr.Call call) {
+      for (int at = 0; at < call.arguments().size() && left >= 0; at++) {
+        left = nodesLeft(left, call.arguments().get(at));
+      }
+    }
+    return left;
   }
 
   private FilterProject join(Rel.Join join, List<Expr> above) {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Every function and operator that is found by its name and the types of its arguments. */
 public final class FunctionTable {
@@ -45,9 +44,11 @@ public final class FunctionTable {
   public static Overload overloadOf(Expr.Call call) {
     List<Expr> arguments = call.arguments();
     for (Overload overload : named(call.function())) {
-      if (overload.takes(arguments.size())
-          && IntStream.range(0, arguments.size())
-              .allMatch(i -> overload.takesAsItIs(i, arguments.get(i).type()))) {
+      boolean fits = overload.takes(arguments.size());
+      for (int at = 0; fits && at < arguments.size(); at++) {
+        fits = overload.takesAsItIs(at, arguments.get(at).type());
+      }
+      if (fits) {
         return overload;
       }
     }
