@@ -9,8 +9,10 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.core.WireReader;
 import dev.dunlin.core.WireWriter;
 import dev.dunlin.core.disk.Disk;
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.engine.api.Database;
 import dev.dunlin.engine.api.Environment;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.gateway.Gateway;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.shard.WorkerThread;
@@ -91,7 +93,6 @@ public final class Engine {
   private final MembershipThread membership;
   private final NodeParts parts;
   private final List<Early> early = new ArrayList<>();
-  private long earlyBytes;
 
   /** Who sent early messages that there was no room for. */
   private final Set<String> overflowed = new TreeSet<>();
@@ -392,11 +393,12 @@ public final class Engine {
   }
 
   private void holdBack(String from, byte[] message) {
-    if (earlyBytes > environment.memory().earlyBytesMax()) {
+    MemoryAccount held = environment.memory().of(MemoryUse.EARLY_MESSAGES);
+    if (held.isOverdrawn()) {
       overflowed.add(from);
     } else {
       early.add(new Early(from, new Bytes(message)));
-      earlyBytes += message.length;
+      held.add(message.length);
     }
   }
 
@@ -434,7 +436,7 @@ public final class Engine {
     List<Early> held = List.copyOf(early);
     List<String> lostFrom = List.copyOf(overflowed);
     early.clear();
-    earlyBytes = 0;
+    environment.memory().of(MemoryUse.EARLY_MESSAGES).set(0);
     overflowed.clear();
     held.forEach(message -> receive(message.from(), message.message().array()));
     lostFrom.forEach(this::linkBroken);

@@ -46,7 +46,8 @@ public record Memory(
             heapBytes
                 - fixedBytes(heapBytes)
                 - exchangeMessagesBytesMax(heapBytes)
-                - cacheBytesMin(heapBytes)));
+                - cacheBytesMin(heapBytes),
+            stateBytesMax(heapBytes)));
   }
 
   public MemoryAccount of(MemoryUse use) {
@@ -161,11 +162,6 @@ public record Memory(
 
   public int clientsMax() {
     return Math.clamp(heapBytes >> 20, 1, 10_000);
-  }
-
-  /** Messages of a roster that the node has yet to learn. */
-  public long earlyBytesMax() {
-    return Math.min(64L << 20, heapBytes / 16);
   }
 
   public long linkBytesMax() {

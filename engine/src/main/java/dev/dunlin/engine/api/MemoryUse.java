@@ -40,6 +40,8 @@ public enum MemoryUse {
   RECENT(FIRM, 8),
   /** Messages that wait for a peer. */
   LINKS(FIRM, 4),
+  /** Messages of a roster that the node has yet to learn. */
+  EARLY_MESSAGES(FIRM, 16, 64L << 20),
   /** Caches that every epoch needs whole, beyond what is set aside for caches. */
   PINNED_CACHES(FIRM, 1),
   /** Tables' and views' definitions, planned and compiled. */
@@ -47,7 +49,10 @@ public enum MemoryUse {
   /** Kafka's records that are unpacked and not yet saved. */
   SOURCES(FIRM, 8),
   /** The keys that sinks remember of their topics. */
-  SINKS(FIRM, 6);
+  SINKS(FIRM, 6),
+
+  /** Segments' indexes, and what operators keep of their stores. See {@link Memory#cacheBytes}. */
+  CACHES(null, 1);
 
   private final @Nullable MemoryUse parent;
   private final int heapPart;
@@ -63,13 +68,14 @@ public enum MemoryUse {
     this.bytesMax = bytesMax;
   }
 
-  /** An empty account for each use. {@code allBytesMax} is the limit of {@link #ALL}. */
-  static Map<MemoryUse, MemoryAccount> newTree(long heapBytes, long allBytesMax) {
+  /** An empty account for each use, given the limits of {@link #ALL} and of {@link #CACHES}. */
+  static Map<MemoryUse, MemoryAccount> newTree(
+      long heapBytes, long allBytesMax, long cacheBytesMax) {
     Map<MemoryUse, MemoryAccount> accounts = new EnumMap<>(MemoryUse.class);
     for (MemoryUse use : values()) {
       MemoryAccount above = use.parent == null ? null : accounts.get(use.parent);
-      long limit =
-          use.heapPart == 1 ? allBytesMax : Math.min(use.bytesMax, heapBytes / use.heapPart);
+      long whole = use == CACHES ? cacheBytesMax : allBytesMax;
+      long limit = use.heapPart == 1 ? whole : Math.min(use.bytesMax, heapBytes / use.heapPart);
       accounts.put(use, above == null ? new MemoryAccount(limit) : above.newChild(limit));
     }
     return Collections.unmodifiableMap(accounts);

@@ -1,5 +1,6 @@
 package dev.dunlin.engine.machine.shard;
 
+import dev.dunlin.core.meter.MemoryAccount;
 import dev.dunlin.dataflow.Eviction;
 import dev.dunlin.dataflow.ShardFlow;
 import dev.dunlin.segment.LsmTree;
@@ -20,11 +21,18 @@ public final class CacheBudget {
   private static final int SPARE_PART = 8;
 
   private final LongSupplier bytesMax;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final MemoryAccount used;
   private final AtomicLong unevictableBytes = new AtomicLong();
   private volatile int partCount = RUNNING_PARTS;
 
+  /** With an account of its own. */
   public CacheBudget(LongSupplier bytesMax) {
+    this(new MemoryAccount(Long.MAX_VALUE), bytesMax);
+  }
+
+  /** {@code bytesMax} is what the other uses of the heap leave to caches at present. */
+  public CacheBudget(MemoryAccount used, LongSupplier bytesMax) {
+    this.used = used;
     this.bytesMax = bytesMax;
   }
 
@@ -45,7 +53,7 @@ public final class CacheBudget {
   }
 
   private long roomBytes() {
-    return bytesMax.getAsLong() - usedBytes.get();
+    return bytesMax.getAsLong() - used.heldBytes();
   }
 
   Account open(LsmTree state, ShardFlow flow) {
@@ -160,7 +168,7 @@ public final class CacheBudget {
     }
 
     private void hold(long bytes) {
-      usedBytes.addAndGet(bytes - heldBytes);
+      used.add(bytes - heldBytes);
       heldBytes = bytes;
     }
   }

@@ -12,6 +12,7 @@ import dev.dunlin.core.ShardId;
 import dev.dunlin.engine.api.Environment;
 import dev.dunlin.engine.api.Lifetimes;
 import dev.dunlin.engine.api.Memory;
+import dev.dunlin.engine.api.MemoryUse;
 import dev.dunlin.engine.machine.catalog.CatalogHistory;
 import dev.dunlin.engine.machine.protocol.AgreedTime;
 import dev.dunlin.engine.machine.protocol.ClusterTime;
@@ -120,7 +121,7 @@ public final class LocalShards {
       Memory memory,
       Environment.Observer observer) {
     this.observer = observer;
-    cacheBudget = new CacheBudget(memory::cacheBytes);
+    cacheBudget = new CacheBudget(memory.of(MemoryUse.CACHES), memory::cacheBytes);
     this.memory = memory;
     this.catalogHistory = catalogHistory;
     this.lifetimes = lifetimes;

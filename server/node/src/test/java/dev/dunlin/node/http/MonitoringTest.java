@@ -71,6 +71,7 @@ class MonitoringTest {
                 "min(dunlin_views{state='live'}) == 1",
                 "sum(dunlin_freshness_seconds_count) == 2",
                 "min(dunlin_memory_bytes{use='definitions'}) > 0",
+                "max(dunlin_memory_bytes{use='caches'}) > 0",
                 "sum(dunlin_memory_bytes{use='all'}) == sum(dunlin_memory_bytes{use=~'firm|requests'})",
                 "max(dunlin_memory_bytes / dunlin_memory_max_bytes) < 1",
                 "sum(dunlin_node_shards{role='owned'}) == 9")) {
