@@ -117,6 +117,21 @@ No write was refused, and no subscription ended. The figures are the rule's p99,
 
 So a storm raises that p99 about 1.5 times, where it was 6 times. **The goal of 1.25 is still missed.** A storm's phase has only 100 batches, so its p99 is its longest wait.
 
+### A key whose rows have cancelled
+
+We sampled the stack of every task that had taken over 3 ms of CPU, on three nodes that shared four busy cores, at 10,000 payments a second. CPU time does not depend on the other programs there.
+
+Each storm had **one turn of 48 to 85 ms** on a worker, in a join's lookup that gave no row. The busy card's payments had been spread over all shards, and its first shard still had them and their retractions, which cancel only as they are read.
+The lookup went in steps, but the iterator over those passed every empty one, and so read two million rows in one call. A step that finds nothing now gives an empty batch, at which the probe ends its slice. `JoinStateTest` has that case.
+
+| | the longest turns in that lookup, ms of CPU | the rule's p99 in the last three storms, ms | between them |
+|---|---|---|---|
+| before, two runs | 48 to 85 | 208, 178, 116 and 175, 163, 80 | 40 to 161 |
+| now, one run | 5 | 470, 186, 255 | 187 to 298 |
+
+The machine was far busier in the last run, so those waits show nothing either way. **We have no quiet run of this, and the goal of 1.25 times is not shown to be met.**
+The same samples had a packer busy for 100 ms with the storm's one message. The rule's messages are too small to wait for it, but those of a busier route would, on a node with a single packer.
+
 ### What is left
 
 A replace, or a new view over the storm's own join, is a barrier for all stages, so all views then wait for the storm. To hold such definitions back was only argued: a storm is known after 250 ms, and most are over in a second.

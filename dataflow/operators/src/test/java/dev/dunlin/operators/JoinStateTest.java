@@ -134,6 +134,29 @@ class JoinStateTest {
         .isEqualTo(Map.of(row(null, 1L, null, 1L), 1L));
   }
 
+  @ParameterizedTest
+  @EnumSource(JoinKind.class)
+  void aHotKeyWhoseRowsHaveCancelledIsPassedInSteps(JoinKind kind) {
+    StoredJoin state =
+        new StoredJoin(
+            kind, PAIR, PAIR, List.of(0), List.of(0), List.of(false), Ops.TRUE, false, false);
+    run(state, List.of(oneKey(100_000)), List.of());
+    state.encode();
+    run(state, List.of(oneKey(100_000).negate()), List.of());
+    state.encode();
+
+    state.begin(List.of(), List.of(pair(7L, 1L, 1)));
+    Rows result = new Rows();
+    int steps = 1;
+    while (state.advance(result::add)) {
+      steps++;
+    }
+
+    assertThat(steps).isGreaterThan(10);
+    assertThat(result.weights)
+        .isEqualTo(kind == JoinKind.FULL ? Map.of(row(null, null, 7L, 1L), 1L) : Map.of());
+  }
+
   @Test
   void aHotKeyFansOutInBoundedSlicesAndIsNotHeldInMemory() {
     StoredJoin state = onFirstColumn(JoinKind.LEFT, false);

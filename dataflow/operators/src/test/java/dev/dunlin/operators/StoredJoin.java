@@ -20,7 +20,6 @@ import dev.dunlin.segment.SegmentSettings;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** A join whose sides are in an LSM tree of its own. */
 final class StoredJoin {
@@ -74,6 +73,15 @@ final class StoredJoin {
     return state.withLeftPartners(rightChanges);
   }
 
+  /** Makes runs of its recent rows. */
+  void encode() {
+    tree.cutAt(epoch);
+    tree.seal(epoch);
+    while (tree.hasWork()) {
+      tree.advance();
+    }
+  }
+
   void shrinkCaches() {
     left.arrangement.shrink();
     right.arrangement.shrink();
@@ -109,12 +117,14 @@ final class StoredJoin {
 
     @Override
     public Iterator<Batch> get(List<Column> keys, int size, long version) {
-      return counted(rows.at(version).cursor(keys, size)::advance);
+      return counted(
+          Iterators.ofSteps(
+              rows.at(version).cursor(keys, size)::advance, List.of(Batch.empty(types))));
     }
 
     @Override
     public Iterator<Batch> scan(Arc arc, long version) {
-      return counted(rows.at(version).cursor(arc)::advance);
+      return counted(Iterators.ofSteps(rows.at(version).cursor(arc)::advance));
     }
 
     @Override
@@ -122,9 +132,9 @@ final class StoredJoin {
       return rows.latest().rowCount();
     }
 
-    private Iterator<Batch> counted(Predicate<Consumer<Batch>> step) {
+    private Iterator<Batch> counted(Iterator<Batch> read) {
       return Iterators.map(
-          Iterators.ofSteps(step),
+          read,
           batch -> {
             rowsRead += batch.size();
             return batch;

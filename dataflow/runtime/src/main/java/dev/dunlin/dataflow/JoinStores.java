@@ -9,6 +9,7 @@ import dev.dunlin.dataflow.normal.FilterProject;
 import dev.dunlin.dataflow.normal.Step;
 import dev.dunlin.operators.join.Iterators;
 import dev.dunlin.operators.join.StoredRows;
+import dev.dunlin.segment.KeyCursor;
 import dev.dunlin.segment.Layout;
 import dev.dunlin.segment.LsmTree;
 import dev.dunlin.segment.Placement;
@@ -148,9 +149,21 @@ final class JoinStores implements StoredRows {
     });
   }
 
+  /**
+   * A step that finds nothing gives an empty batch, so that a turn can end there. A key whose rows
+   * have been spread leaves as many that cancel, until they are merged.
+   */
   @Override
   public Iterator<Batch> get(List<Column> keys, int size, long version) {
-    return read(part -> Iterators.ofSteps(part.rows().at(version).cursor(keys, size)::advance));
+    return Iterators.flatten(
+        Iterators.map(
+            parts.iterator(),
+            part -> {
+              KeyCursor cursor = part.rows().at(version).cursor(keys, size);
+              return Iterators.ofSteps(
+                  out -> cursor.advance(rows -> out.accept(asSideRows(part, rows))),
+                  List.of(noRows));
+            }));
   }
 
   @Override

@@ -265,7 +265,10 @@ public final class Arrangement {
         : Iterators.flatten(
             Iterators.map(
                 stored.get(keys.columns(), keys.size(), cacheVersion),
-                rows -> Iterators.slices(rows, READ_ROWS_MAX)));
+                rows ->
+                    rows.isEmpty()
+                        ? List.of(rows).iterator()
+                        : Iterators.slices(rows, READ_ROWS_MAX)));
   }
 
   /** A large cache cost much to fill, so it outlasts a longer burst of changes. */

@@ -30,6 +30,11 @@ final class IndexedBatch implements Partners {
   }
 
   @Override
+  public boolean isPause() {
+    return rows.isEmpty();
+  }
+
+  @Override
   public int[] heads(List<Column> keys, int size) {
     long[] sought = Hashing.hash(keys, size);
     int[] heads = new int[size];

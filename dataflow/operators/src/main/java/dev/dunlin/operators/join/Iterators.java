@@ -55,6 +55,11 @@ public final class Iterators {
 
   /** What some steps give. A step says whether more may be left. */
   public static <T> Iterator<T> ofSteps(Predicate<Consumer<T>> step) {
+    return ofSteps(step, List.of());
+  }
+
+  /** The same, with some items in place of each step that gives none and is not the last. */
+  public static <T> Iterator<T> ofSteps(Predicate<Consumer<T>> step, List<T> inPlaceOfNone) {
     return flatten(
         new Iterator<>() {
           private boolean more = true;
@@ -68,7 +73,7 @@ public final class Iterators {
           public Iterator<T> next() {
             List<T> given = new ArrayList<>(1);
             more = step.test(given::add);
-            return given.iterator();
+            return (more && given.isEmpty() ? inPlaceOfNone : given).iterator();
           }
         });
   }

@@ -9,6 +9,11 @@ interface Partners {
   /** The id of no row. */
   int NONE = -1;
 
+  /** Whether it stands for a step of reading that has found nothing. */
+  default boolean isPause() {
+    return false;
+  }
+
   /** For each key, the first row that has it. */
   int[] heads(List<Column> keys, int size);
 

@@ -57,7 +57,7 @@ final class Probe {
     return this;
   }
 
-  /** It ends the current slice. */
+  /** Whether more may be left. It ends the current slice. */
   boolean hasMore() {
     while (!hasMoreInSet()) {
       if (allHaveEnough() || !sets.hasNext()) {
@@ -66,6 +66,9 @@ final class Probe {
       partners = sets.next();
       cursors = own.headsIn(partners, rows);
       row = 0;
+      if (partners.isPause()) {
+        break;
+      }
     }
     return true;
   }
