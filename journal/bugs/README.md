@@ -1252,3 +1252,4 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A webhook's test raced a request that was on its way](webhook-test-raced-its-own-request.md)
 - [After a bulk load, the planner's moves run for hours and hold up every build](moves-hold-up-builds.md)
 - [A spare that had just returned began a routing term when it inherited its shard](returned-spare-has-not-heard-of-the-term.md)
+- [A cold start voted out the node that loaded the catalog last](cold-start-votes-out-the-last-to-load.md)

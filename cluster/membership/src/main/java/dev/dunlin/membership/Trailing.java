@@ -19,6 +19,9 @@ final class Trailing {
 
   private static final long AWAY_MILLIS = 120_000;
 
+  /** What a node names until it has loaded the catalog. Being level with that shows nothing. */
+  private static final long BLANK_EPOCH = 1;
+
   private long routing;
   private long ownEpoch;
   private long peersEpoch;
@@ -65,7 +68,7 @@ final class Trailing {
     settlingMillis = Math.max(0, settlingMillis - millis);
     waitedMillis += millis;
     if (ownEpoch >= awaitedEpoch) {
-      settlingMillis = awaitedEpoch > 0 ? 0 : settlingMillis;
+      settlingMillis = awaitedEpoch > BLANK_EPOCH ? 0 : settlingMillis;
       awaitedEpoch = peersEpoch;
       waitedMillis = 0;
     }
