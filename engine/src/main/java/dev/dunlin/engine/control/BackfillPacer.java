@@ -81,6 +81,9 @@ final class BackfillPacer {
 
   private static final double QUIET_FACTOR = 3;
 
+  /** The part of their allowance that steps have while a selective build needs the spare time. */
+  private static final double SHARED_PART = 0.5;
+
   /** Steps may overlap where one would take this long even with no rows. */
   private static final double OVERLAP_MILLIS_MIN = 250;
 
@@ -165,6 +168,7 @@ final class BackfillPacer {
 
   private boolean isWary;
   private boolean hasOnlyLongMoves;
+  private boolean sharesWithReading;
   private double lastRows;
   private double triedRows;
   private double weighedRows;
@@ -351,6 +355,9 @@ final class BackfillPacer {
     double least = hasOnlyLongMoves ? GIVING_WAY_SCALE : scaleMin;
     scale = Math.clamp(scale, amplified && !isCrowded ? AMPLIFIED_SCALE_MIN : least, SCALE_MAX);
     scaleMin = Math.clamp(scale, scaleMin, SCALE_MIN);
+    sharesWithReading =
+        scans.stream().anyMatch(scan -> onlyReads(scan, readAhead))
+            && scans.stream().anyMatch(scan -> scan.ownFeeds().isEmpty() && !now.givesWay(scan));
     ends = endsOf(scans);
     lastRows = 0;
     unapplied = moves(scans, tableRows, floods == 0 ? readAhead : Map.of());
@@ -370,6 +377,15 @@ final class BackfillPacer {
   private boolean isLong(Scan scan, Map<RelationId, Long> tableRows) {
     return (double) rowsOf(scan, tableRows) * (double) (scan.end() - scan.cursor()) / Scan.TURN
         > LONG_SCALE * (double) settings.sliceRows();
+  }
+
+  /** Whether it has gone ahead and wants so few rows that it only waits for them to be read. */
+  private boolean onlyReads(Scan scan, Map<Long, ReadAheadReport> readAhead) {
+    return !scan.ownFeeds().isEmpty()
+        && scan.ofTable()
+            .map(of -> readAhead.get(of.tag()))
+            .filter(ahead -> ahead.wantedRows() <= UNREAD_SCALE * (double) settings.sliceRows())
+            .isPresent();
   }
 
   /** The steps that were sized while a scan gave way say nothing of what its own rows cost. */
@@ -486,7 +502,9 @@ final class BackfillPacer {
 
   private double allowedMillis() {
     boolean isQuiet = clock.nowMillis() - lastInputAtMillis >= QUIET_MILLIS;
-    return (isQuiet ? QUIET_FACTOR : 1) * budget.allowedMillis((double) epochMillis);
+    return (isQuiet ? QUIET_FACTOR : 1)
+        * (sharesWithReading ? SHARED_PART : 1)
+        * budget.allowedMillis((double) epochMillis);
   }
 
   /** {@code cost} is the time that a step has added, as a share of what it may add. */

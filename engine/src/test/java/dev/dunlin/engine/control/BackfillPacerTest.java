@@ -10,12 +10,14 @@ import dev.dunlin.dataflow.ScanDemand;
 import dev.dunlin.dataflow.SharedPlanner;
 import dev.dunlin.dataflow.Survey;
 import dev.dunlin.engine.machine.protocol.BuildOrder;
+import dev.dunlin.engine.machine.shard.ReadAheadReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scan, on a cluster whose epochs take no time but for their steps. */
@@ -107,6 +109,20 @@ class BackfillPacerTest implements Loop {
         .satisfies(move -> assertThat(rowsOf(move)).isGreaterThan(50_000));
   }
 
+  /** A step may add 25 ms, and a thousand rows take one. */
+  @ParameterizedTest
+  @CsvSource({"1000, 12500", "500000, 25000"})
+  void aDenseBuildLeavesHalfOfItsTimeToOneThatOnlyReads(double wantedRows, long stepRows) {
+    List<Scan> scans = List.of(scanOf(0, List.of()), scanOf(1, List.of(20)));
+    Map<Long, ReadAheadReport> ahead = Map.of(1L, new ReadAheadReport(1, 1, wantedRows, List.of()));
+    long rows = 0;
+    for (int step = 0; step < 8; step++) {
+      rows = rowsOf(pacer.step(scans, Map.of(TABLE, ROWS), ahead, Set.of()).getFirst());
+      finishStep(rows * 1_000);
+    }
+    assertThat(rows).isBetween(stepRows - 50, stepRows + 50);
+  }
+
   private static Scan scanOf(long cursor, List<Integer> ownFeeds, Scan.Feed... feeds) {
     Scan.OfTable of = new Scan.OfTable(TABLE, ScanDemand.all(1), cursor, ownFeeds, Map.of());
     return new Scan(0, cursor, Scan.TURN, Set.of(TABLE), false, Optional.of(of), List.of(feeds));
@@ -120,11 +136,15 @@ class BackfillPacerTest implements Loop {
   private List<BuildOrder.Move> take(Set<Integer> awaited, Scan... scans) {
     List<BuildOrder.Move> moves =
         pacer.step(List.of(scans), Map.of(TABLE, ROWS), Map.of(), awaited);
+    finishStep(0);
+    return moves;
+  }
+
+  private void finishStep(long cpuNanos) {
     epoch += 2;
     pacer.observe(NO_SCANS, epoch, epoch - 1);
     pacer.observe(NO_SCANS, epoch + 1, epoch);
-    pacer.weigh(List.of(new Survey.ScanStep(epoch, 0, 0)));
-    return moves;
+    pacer.weigh(List.of(new Survey.ScanStep(epoch, 0, cpuNanos)));
   }
 
   /** Gives the rows that the step takes. */
