@@ -211,6 +211,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [stalls-among-800-nodes](stalls-among-800-nodes.md) | The slowest close, a snapshot of the catalog, and rests during a catch-up | |
 | [memory-accounts](memory-accounts.md) | One tree counts the heap, and each user keeps its own rule | |
 | [spare-time](spare-time.md) | Long work in the time that the stream leaves | |
+| [cold-scans-and-drains](cold-scans-and-drains.md) | The true size again: the roofline with cold files, drains and cold starts | |
 
 ## Clients and access
 

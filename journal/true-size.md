@@ -179,7 +179,7 @@ With a real page cache of about 1 GB for 8 GB of files, do those three fixes kee
 
 ## What it showed
 
-Nothing of that. The run [failed while it loaded its history](bugs/bulk-load-fills-owners-heaps.md), so the question is still open.
+Nothing of that. The run [failed while it loaded its history](bugs/bulk-load-fills-owners-heaps.md), so the question was still open. [A later run](cold-scans-and-drains.md#a-tenth-on-seven-real-machines) has a tenth of the size.
 
 # On seven machines, a third time
 
