@@ -47,3 +47,18 @@ A checkpoint's copies are 224 bytes an event, and `Spread` paced them by the nod
 That is about 6.5 MB out of each machine every 2 s, or 150 ms of its tunnel. We found it by reading the code. Now each guest waits for its turn within 0.6 s, and takes as long again to copy. A checkpoint is safe up to 1.2 s later for that.
 
 Spares could save their own checkpoints and copy nothing. But encoding takes an owner about 45 ms a second at the full rate, going by the nine nodes' profile, and we put a copy at 20.
+
+## Merges came in one burst too
+
+All shards cut at once and grow alike, so all 800 nodes began the same merge at the same cut. Racing cannot hide what all three runners do together. These are three turns of one run, which differed in other settings too:
+
+| turn | a node's merges, CPU-seconds in 41 s | the slowest epoch, ms |
+|---|---|---|
+| three runners | 0.1 to 0.5 | 2,100 |
+| two | 0.5 to 0.9 | 1,653 |
+| two, on the grid | none | 1,102 |
+
+In the second, the slowest epochs fell where syncs and collections were most frequent. That is no proof, but merges need not be on time. Now a shard's replicas take turns, a third of 30 s apart, and a merge that waits for its turn only crawls.
+The price is that a replica has up to six more segments for a while. Merges of over 128 MB last long anyway, and do not wait.
+
+A slower pace for all was only argued: on busy machines the merge would have become late, and then run at full speed everywhere at once.

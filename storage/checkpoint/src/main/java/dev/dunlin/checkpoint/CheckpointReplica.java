@@ -68,6 +68,7 @@ final class CheckpointReplica {
   private @Nullable HolderTerm term;
   private long safeCut;
   private boolean isOwner;
+  private double placeInMerges;
 
   /** While this node is the shard's successor, since when. */
   private OptionalLong successorSinceMillis = OptionalLong.empty();
@@ -105,6 +106,14 @@ final class CheckpointReplica {
     return mayMerge && safeCuts.size() > host.settings.cutsKept() ? safeCuts.getFirst() : 0;
   }
 
+  /**
+   * From 0 to 1. Where all replicas run the shard they merge one after the other, so that some
+   * runner is always undisturbed. See journal/how-many-runners.md.
+   */
+  double placeInMerges() {
+    return placeInMerges;
+  }
+
   long liveBytes() {
     return chain.liveBytes + history.comingBytes();
   }
@@ -128,6 +137,8 @@ final class CheckpointReplica {
     placed = shard;
     isKept = shard.group().contains(self);
     isOwner = isKept && shard.owner().equals(self);
+    double rank = (double) Math.max(0, shard.group().indexOf(self)) / shard.group().size();
+    placeInMerges = roster.hasGuests() ? (Spread.placeOf(id.number()) + rank) % 1 : 0;
     successorSinceMillis =
         shard.successor().equals(Optional.of(self))
             ? OptionalLong.of(successorSinceMillis.orElse(host.loop.nowMillis()))

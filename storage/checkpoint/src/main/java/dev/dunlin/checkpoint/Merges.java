@@ -48,6 +48,14 @@ final class Merges {
    */
   private static final double GARBAGE_LATE_SHARE = 1.0 / 64;
 
+  /** The last turn for a small merge comes when it is so near to being behind, or after so long. */
+  private static final double LAST_TURN_SHARE = 0.7;
+
+  private static final long LAST_TURN_MILLIS = 30_000;
+
+  /** Until its turn, it takes one step in this time. */
+  private static final long CRAWL_MILLIS = 250;
+
   /** A shard under this part of the spare room can do no harm before it is weighed. */
   private static final int SPARE_PART_UNWEIGHED = 8;
 
@@ -268,6 +276,7 @@ final class Merges {
     final long sinceCut;
 
     final double lateBytes;
+    final long startedAtMillis = host.loop.nowMillis();
 
     /** Whether a large merge for garbage waits for it to end. */
     boolean holdsUpGarbage;
@@ -313,7 +322,18 @@ final class Merges {
               || (double) grownBytes > lateBytes;
       double cores = Math.max(CORES_MIN, (double) replicaCount / REPLICAS_FOR_EACH_CORE);
       double factor = isBehind ? 0 : running.size() / cores - 1;
-      return Math.max(host.mergeSteps.waitMillis(), (long) (factor * (double) workMillis));
+      long restMillis =
+          Math.max(
+              (long) (factor * (double) workMillis),
+              isBehind || hasTurn(grownBytes) ? 0 : CRAWL_MILLIS);
+      return Math.max(host.mergeSteps.waitMillis(), restMillis);
+    }
+
+    private boolean hasTurn(long grownBytes) {
+      double place = replica.placeInMerges();
+      return isLarge(inputs)
+          || (double) grownBytes >= place * LAST_TURN_SHARE * lateBytes
+          || (double) (host.loop.nowMillis() - startedAtMillis) >= place * LAST_TURN_MILLIS;
     }
 
     @Override

@@ -49,7 +49,12 @@ final class Spread {
   void adoptAsGuest(long followed, NodeId self) {
     adopt(0, followed);
     isGuest = true;
-    placeInLine = GOLDEN_RATIO * self.number() % 1;
+    placeInLine = placeOf(self.number());
+  }
+
+  /** From 0 to 1. */
+  static double placeOf(int number) {
+    return GOLDEN_RATIO * number % 1;
   }
 
   /** Another node has a delta up to this cut. Gives the wait before this node's copies go on. */

@@ -337,6 +337,37 @@ class CheckpointsTest {
   }
 
   @Test
+  void replicasThatAllRunTheShardMergeAtDifferentTimesAndKeepUp() {
+    CheckpointSettings settings =
+        new CheckpointSettings(
+            4096,
+            1024,
+            1 << 20,
+            HISTORY_BYTES_PER_SECOND,
+            2,
+            new MergePolicy(10, 256, 512),
+            SegmentSettings.TINY);
+    cluster = new TestCluster(1, 4, settings, false);
+    cluster.hasGuests = true;
+    history = new History(2, 4000);
+    place(List.of(0, 1, 2));
+    Map<Integer, Integer> mergedAtCut = new TreeMap<>();
+    for (int cut = 1; cut <= 24; cut++) {
+      advance(1);
+      cluster.clock.run(2000);
+      for (int number = 0; number < 3; number++) {
+        if (node(number).disk.list().size() < cut) {
+          mergedAtCut.putIfAbsent(number, cut);
+        }
+      }
+    }
+
+    assertThat(mergedAtCut.values()).hasSize(3).doesNotHaveDuplicates();
+    assertReadsBack(1);
+    assertReadsBack(2);
+  }
+
+  @Test
   void mergedDeltasCrossNoLink() {
     place(List.of(0, 1, 2));
     advance(300);
