@@ -58,7 +58,7 @@ Epochs shrank whenever the median machine was under 65% busy, and grew again abo
 | | over 310 | 15 | 755 | 1,129 | 1,153 |
 | two runners, no relays | over 310 | 108 | 672 | 902 | 1,102 |
 
-Half as many rows should finish sooner, and they did not. We take it that the full machines queued. That is not proven, since a slow epoch also makes the next one long, and the last row differs in two ways.
+Half as many rows should finish sooner, and they did not. We take it that the full machines queued. That is not proven, since a slow epoch also makes the next one long. The last row also had no relays, and no merge of stored files fell into it, where all nodes merged at once in the others.
 
 ## What we changed
 
