@@ -394,3 +394,7 @@ We ended both before their checks, so no answer was checked. The hosts took 5% o
 - Four nodes on a machine held where eight had not, with the same code. We take that for the tunnel, but the hosts differed too.
 
 The release's first start failed, and cost 50 core-hours: we started it while some nodes of the other build still ran.
+
+## The question for 800 nodes, a sixth time
+
+With the trace's findings fixed, and default settings, what are the p99 and the cost of a kill of 40 nodes during a replace? The machines are as before, and the answers are checked.
