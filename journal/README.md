@@ -286,6 +286,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [first-redesigns-against-the-release](first-redesigns-against-the-release.md) | The first redesigns beside the release: steady load, the sixth hour and kills | |
 | [second-redesigns-against-the-release](second-redesigns-against-the-release.md) | The second redesigns beside the release: the sixth hour, steady load and single statements | |
 | [last-comparisons-of-format-7](last-comparisons-of-format-7.md) | The finished code beside the release, the baseline and Flink, in every scenario and interface | |
+| [last-comparisons-of-format-9](last-comparisons-of-format-9.md) | Every run behind the manual's figures for 0.9, beside 0.8, the baseline and Flink | |
 | [tuning-the-peer](tuning-the-peer.md) | Tuning Flink for a fair comparison | |
 | [hour-six-benchmark](hour-six-benchmark.md) | A benchmark of the steady state under retention | |
 | [a-writer-for-each-node](a-writer-for-each-node.md) | A benchmark in which every node takes input | |

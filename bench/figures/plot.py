@@ -1,8 +1,14 @@
 #!/usr/bin/env python3
-"""Draws the two plots of docs/performance.md from runs.csv."""
+"""Draws the plots of docs/performance.md.
+
+runs.csv has one run in each row. A row of kills.csv has the p99 in ms of the writes that were due
+in each second, counted from a kill.
+"""
 
 import csv
 import math
+import statistics
+from collections.abc import Callable
 from dataclasses import dataclass
 from html import escape
 from pathlib import Path
@@ -11,12 +17,13 @@ HERE = Path(__file__).resolve().parent
 DOCS = HERE.parents[1] / "docs"
 WIDTH, HEIGHT = 760, 420
 LEFT, RIGHT, TOP, BOTTOM = 70, 730, 50, 365
-BLUE, ORANGE, GREEN, GRAY = "#0072b2", "#d55e00", "#009e73", "#555"
+COLORS = {"0.8": "#d55e00", "0.9": "#0072b2", "Flink with Kafka": "#555"}
 
 
 @dataclass(frozen=True)
 class Run:
     setup: str
+    release: str
     queries: int
     rate: int
     sustained: bool
@@ -33,9 +40,9 @@ class Point:
 
 @dataclass(frozen=True)
 class Series:
-    label: str
-    color: str
-    points: list[Point]
+    release: str
+    lines: list[list[Point]]
+    dots: list[Point]
 
 
 @dataclass(frozen=True)
@@ -49,21 +56,24 @@ class Axis:
         return round(start + (end - start) * (at - low) / (high - low), 1)
 
 
+def read(name: str) -> list[dict[str, str]]:
+    with (HERE / name).open(encoding="utf-8", newline="") as file:
+        return list(csv.DictReader(file))
+
+
 def read_runs() -> list[Run]:
-    """Leaves out runs that ended before anything was measured."""
-    with (HERE / "runs.csv").open(encoding="utf-8-sig", newline="") as file:
-        return [
-            Run(
-                row["setup"],
-                int(row["queries"]),
-                int(row["rate"]),
-                row["sustained"] == "yes",
-                float(row["p99_ms"] or "nan"),
-                int(row["events_per_cpu_second"]),
-            )
-            for row in csv.DictReader(file)
-            if row["events_per_cpu_second"]
-        ]
+    return [
+        Run(
+            row["setup"],
+            row["release"],
+            int(row["queries"]),
+            int(row["rate"]),
+            row["sustained"] == "yes",
+            float(row["p99_ms"] or "nan"),
+            int(row["events_per_cpu_second"]),
+        )
+        for row in read("runs.csv")
+    ]
 
 
 def text(x: float, y: float, words: str, attributes: str = 'text-anchor="middle"') -> str:
@@ -92,58 +102,68 @@ def frame(title: str, across: Axis, up: Axis) -> list[str]:
 
 
 def draw(name: str, title: str, across: Axis, up: Axis, all_series: list[Series]) -> None:
+    def placed(point: Point) -> tuple[float, float]:
+        return across.place(point.x, LEFT, RIGHT), up.place(point.y, BOTTOM, TOP)
+
     parts = frame(title, across, up)
     for index, series in enumerate(all_series):
-        stroke = f'stroke="{series.color}" stroke-width="2"'
-        placed = [Point(across.place(p.x, LEFT, RIGHT), up.place(p.y, BOTTOM, TOP), p.filled) for p in series.points]
-        corners = " ".join(f"{p.x},{p.y}" for p in placed)
-        parts.append(f'<polyline points="{corners}" fill="none" {stroke}/>')
-        for p in placed:
-            fill = series.color if p.filled else "white"
-            parts.append(f'<circle cx="{p.x}" cy="{p.y}" r="4" fill="{fill}" {stroke}/>')
+        color = COLORS[series.release]
+        stroke = f'stroke="{color}" stroke-width="2"'
+        for line in series.lines:
+            corners = " ".join(f"{x},{y}" for x, y in map(placed, line))
+            parts.append(f'<polyline points="{corners}" fill="none" {stroke}/>')
+        for dot in series.dots:
+            x, y = placed(dot)
+            parts.append(f'<circle cx="{x}" cy="{y}" r="3.5" fill="{color if dot.filled else "white"}" {stroke}/>')
         y = TOP + 18 + 19 * index
         parts.append(f'<path d="M{LEFT + 14} {y}h24" {stroke}/>')
-        parts.append(text(LEFT + 46, y + 4, series.label, 'text-anchor="start"'))
+        parts.append(text(LEFT + 46, y + 4, series.release, 'text-anchor="start"'))
     size = f'width="{WIDTH}" height="{HEIGHT}" viewBox="0 0 {WIDTH} {HEIGHT}"'
     opening = f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">'
     (DOCS / name).write_text("\n".join([opening, *parts, "</svg>\n"]), encoding="utf-8")
 
 
-def latency(runs: list[Run], setup: str, label: str, color: str) -> Series:
-    chosen = [r for r in runs if (r.setup, r.queries) == (setup, 3000)]
-    chosen.sort(key=lambda r: (r.rate, r.p99_ms))
-    return Series(label, color, [Point(r.rate, r.p99_ms, r.sustained) for r in chosen])
+def with_medians(release: str, dots: list[Point]) -> Series:
+    places = sorted({dot.x for dot in dots})
+    return Series(release, [[Point(x, statistics.median(dot.y for dot in dots if dot.x == x)) for x in places]], dots)
 
 
-def cost(runs: list[Run], setup: str, label: str, color: str) -> Series:
-    """For each number of queries, takes the run with the highest sustained rate."""
-    chosen = [r for r in runs if r.setup == setup and r.sustained]
-    fastest = {r.queries: r for r in sorted(chosen, key=lambda r: r.rate)}
-    return Series(label, color, [Point(n, 1e6 / fastest[n].events_per_cpu_second) for n in sorted(fastest)])
+def by_release(runs: list[Run], setup: str, point: Callable[[Run], Point]) -> list[Series]:
+    dots = {release: [point(run) for run in runs if (run.setup, run.release) == (setup, release)] for release in COLORS}
+    return [with_medians(release, its) for release, its in dots.items() if its]
+
+
+def kills(release: str) -> Series:
+    lines = [
+        [Point(int(second) + 0.5, int(p99)) for second, p99 in row.items() if second.lstrip("-").isdigit()]
+        for row in read("kills.csv")
+        if row["release"] == release
+    ]
+    return Series(release, lines, [])
 
 
 def main() -> None:
     runs = read_runs()
     draw(
         "latency-by-load.svg",
-        "p99 from a revision to its result, under 3,000 queries on 20 cores",
-        Axis("events/s (a hollow point was not sustained)", list(range(200_000, 500_001, 50_000)), logarithmic=False),
-        Axis("ms", [100, 300, 1000, 3000, 10_000]),
-        [
-            latency(runs, "touched", "heaps touched at the start", BLUE),
-            latency(runs, "defaults", "default settings", ORANGE),
-        ],
+        "p99 from a revision to its result: 3,000 views, five nodes, 16 cores",
+        Axis("events/s (a hollow run was not sustained)", list(range(0, 700_001, 100_000)), logarithmic=False),
+        Axis("ms", [100, 200, 500, 1000, 2000]),
+        by_release(runs, "five-nodes", lambda run: Point(run.rate, run.p99_ms, run.sustained)),
     )
     draw(
         "cost-by-queries.svg",
-        "CPU time for each event, by the number of queries",
+        "CPU time for an event, by the number of queries: 100,000 events/s, 8 cores",
         Axis("queries", [1, 3, 10, 30, 100, 300, 1000, 3000]),
-        Axis("µs of CPU for each event", [3, 10, 30, 100, 300, 1000]),
-        [
-            cost(runs, "peers-flink", "Flink with Kafka, one machine", GRAY),
-            cost(runs, "peers-dunlin", "Dunlin, the same machine", GREEN),
-            cost(runs, "touched", "Dunlin, five machines", BLUE),
-        ],
+        Axis("µs", [10, 20, 50, 100, 200]),
+        by_release(runs, "three-nodes", lambda run: Point(run.queries, 1e6 / run.events_per_cpu_second, run.sustained)),
+    )
+    draw(
+        "p99-through-a-kill.svg",
+        "p99 of results through a kill: 400,000 events/s, five nodes, three runs each",
+        Axis("when the write was due, in seconds from the kill", list(range(-6, 17, 2)), logarithmic=False),
+        Axis("ms", [50, 100, 300, 1000, 3000, 10_000]),
+        [kills("0.8"), kills("0.9")],
     )
 
 
