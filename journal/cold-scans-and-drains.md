@@ -54,10 +54,10 @@ Each cell has the seconds, and the p99 meanwhile in milliseconds. Both columns h
 
 Each run's first build met code that was not compiled yet: `since` in the first, and `filter` in the second. The last column holds for this machine only: [real ones](#a-tenth-on-seven-real-machines) were slower. The compiler took 15% of the core throughout, and goes before spare time.
 
-**Dense builds** raised the p99 by 1.2 to 1.5 times, with no change of their pace. We had planned smaller steps and a lower priority for the collector's marking, and built neither.
+**Dense builds** raised the p99 by 1.2 to 1.5 times here, with no change of their pace, and `aggregate` by 1.7 times in a later run. We had planned smaller steps and a lower priority for the collector's marking, and built neither.
 
 **`beside`.** The costly view's steps ran on the worker, and left the cheap view's reading a tenth of the core at most. With half of their allowance while a scan had gone ahead, it took 6.0 s with a p99 of 379, where `filter` alone took 4.6 in that run.
-But `twenty` then took 23.9 s, since its ten filters go ahead too. So the halving now applies only if all rows that the cheap scan wants would fit in one step, which leaves `twenty` out. That last form has only a unit test.
+But `twenty` then took 23.9 s, since its ten filters go ahead too. So the halving now applies only if all rows that the cheap scan wants would fit in one step, which leaves `twenty` out. With that, `beside` took 6.4 s against 3.1 for `filter`, which just misses the goal of twice, and `twenty` 15.8 s.
 
 **The drain.** The core was half idle, and a step came only in every fourth epoch. That epoch has no write, so a step may now take twice a build's allowance, and it shrinks by its excess where it used to halve.
 The hour's 2.8 million rows left in 38 s, or about 72,000 a second. Before, they had not left after 40 s, with steps of a third of the size. The true size needs 67,000 to end in five minutes, and has not run with this change.
