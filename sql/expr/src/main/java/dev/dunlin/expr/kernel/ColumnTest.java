@@ -173,7 +173,7 @@ abstract class ColumnTest implements Kernel {
     }
   }
 
-  /** As {@link InRange}, for a remainder by a positive constant, which is never written down. */
+  /** As {@link InRange}, for a remainder by a positive constant. */
   static final class RemainderInRange extends ColumnTest {
     private final long divisor;
     private final long reciprocal;
@@ -195,6 +195,14 @@ abstract class ColumnTest implements Kernel {
       long[] values = ((LongColumn) column).values();
       byte[] marks = column.marks();
       int count = 0;
+      if (marks == null && kept.length == values.length) {
+        long[] remainders = IntegerArithmetic.remainders(values, divisor);
+        for (int i = 0; i < kept.length; i++) {
+          kept[count] = places[i];
+          count += (remainders[i] - low <= width ? 1 : 0) ^ outside;
+        }
+        return count;
+      }
       for (int i = 0; i < kept.length; i++) {
         int cell = cells[i];
         long remainder = IntegerArithmetic.remainder(values[cell], divisor, reciprocal);

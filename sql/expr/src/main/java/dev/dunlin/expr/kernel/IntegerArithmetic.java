@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checked arithmetic on the integer types. */
 public final class IntegerArithmetic implements Kernel {
+  private static final long SMALL_DIVISOR_MAX = 1 << 16;
   private static final byte DIVISION_BY_ZERO = Marks.error(SqlState.DIVISION_BY_ZERO);
 
   /** To find a mark makes an exception, which took a quarter of the planning of a long view. */
@@ -177,11 +178,35 @@ public final class IntegerArithmetic implements Kernel {
     return values;
   }
 
-  private static long[] remainders(long[] a, long divisor) {
+  /** For a positive divisor. */
+  static long[] remainders(long[] a, long divisor) {
+    if (divisor <= SMALL_DIVISOR_MAX) {
+      return remaindersBySmall(a, divisor);
+    }
     long reciprocal = reciprocalOf(divisor);
     long[] remainders = new long[a.length];
     for (int row = 0; row < a.length; row++) {
       remainders[row] = remainder(a[row], divisor, reciprocal);
+    }
+    return remainders;
+  }
+
+  /**
+   * No vector has the high half of a product, but vectors of doubles can do this. Each magnitude is
+   * folded to under 49 bits with the same remainder. Half a unit more puts its quotient at least
+   * {@code 0.5 / divisor} from any integer, which is several times the error of rounding.
+   */
+  private static long[] remaindersBySmall(long[] a, long divisor) {
+    long carry = (1L << Integer.SIZE) % divisor;
+    double inverse = 1.0 / (double) divisor;
+    long[] remainders = new long[a.length];
+    for (int row = 0; row < a.length; row++) {
+      long sign = a[row] >> (Long.SIZE - 1);
+      long magnitude = (a[row] ^ sign) - sign;
+      long folded = (magnitude >>> Integer.SIZE) * carry + (magnitude & 0xFFFFFFFFL);
+      long quotient = (long) (((double) folded + 0.5) * inverse);
+      long rest = folded - quotient * divisor;
+      remainders[row] = (rest ^ sign) - sign;
     }
     return remainders;
   }
