@@ -269,7 +269,8 @@ The last column says what of an entry has been replaced, and where to read on.
 | [short-epochs-for-readers](short-epochs-for-readers.md) | Why each query waited 20 ms on an idle cluster | |
 | [what-is-left-of-an-event](what-is-left-of-an-event.md) | A flat profile, and why 1.4 times is missed | |
 | [cost-at-the-highest-rate](cost-at-the-highest-rate.md) | The highest rates beside the last release and Flink, and why 1.4 times is missed again | |
-| [long-epochs-and-the-route](long-epochs-and-the-route.md) | What writes and epochs cost a light plan, and how long epochs now halve it | |
+| [long-epochs-and-the-route](long-epochs-and-the-route.md) | What writes and epochs cost a light plan, and what long epochs now save | |
+| [interfaces-and-other-loads](interfaces-and-other-loads.md) | Small gains for commits, lookups, late subscribers and unlike views, and a bound for rare checkpoints | |
 
 ## Benchmarks and their runs
 

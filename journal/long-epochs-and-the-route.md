@@ -9,7 +9,7 @@ Flink's results are over a second late, since it batches. An operator who could 
 
 ## Bounds
 
-One run of q5 on three nodes, which shared four cores of a busy machine with the generator. Five settings took turns of 4 s, three times each. Answers were not checked.
+One run of q5 on three nodes, which shared four cores of a busy machine with the generator. Five settings took turns of 4 s, three times each. Answers were not checked. The settings are in `6cf2ac876`.
 Figures are µs for an event, in the event loops and the workers. Merges and checkpoints come in bursts that are longer than a turn, so they are left out.
 
 | setting | three turns |
@@ -33,4 +33,23 @@ With both, all threads but the compiler took 5.1 to 6.1 µs, against 11.9 to 14.
 
 A lone write, and one of under 32 rows, still goes directly. So a client that waits for each answer is as quick as before.
 
-**The defaults gain nothing from this, so with them the goal of being level with Flink stays missed.**
+## What it gains
+
+Both builds had `--epoch-millis 200`, on the same four cores. Each row is one pair of runs. The figure is µs for an event in all threads but the compiler's, 30 to 55 s after the start.
+
+| | before | after | |
+|---|---|---|---|
+| q5 at 160,000/s, one after the other | 11.0 | 7.7 | The later run's answers were right. The earlier was ended before its check |
+| three core queries at 50,000/s, side by side | 24.7 | 21.1 | Both right. Only the later was sustained, with a p99 of 716 ms and acknowledgments after 238 at p50 |
+
+The compiler took another 5 to 13 µs in those runs. With it, the core queries were level, at 30,000 events for a CPU-second.
+Three earlier pairs at 80,000/s, on overloaded cores and with the compiler counted, gained 4% in q4, 33% in q5 and 27% in q7, with right answers. Flink was not run beside any of these.
+
+**The defaults gain nothing from this, so with them the goals beside Flink stay missed.**
+
+## What is left
+
+| | |
+|---|---|
+| Long texts | A bid's 64 characters are made into a string twice, and the collector copies it once. A profile of q4 puts that at about an eighth. A column of plain bytes was not built |
+| A needless move | In one overloaded run of q4, the planner moved rows as it does for a hot key. We guessed that a long epoch made the growing side look settled, but a test of that passed without the fix, which was dropped. The cause is unknown |

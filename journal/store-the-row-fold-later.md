@@ -9,7 +9,7 @@ The plan had three steps, which a prototype in one thread had put at 2.7 µs aga
 2. That shuffle's rows are the store, and `min` and `max` keep only the extreme.
 3. Groups are folded into the tree every 30 s.
 
-**Only a part of the first step was built, and it is parked (`813bf2cf9`).** The second was measured by a bound, and the third not at all. No store or placement has changed.
+**Only a part of the first step was built, and it is parked (`813bf2cf9`).** The second was measured by a bound, and the third [only later](interfaces-and-other-loads.md#checkpoints-every-30-s). No store or placement has changed.
 
 ## What was tried
 

@@ -68,9 +68,9 @@ public record Settings(
 
   /**
    * Whether the operator has chosen to spend waits rather than CPU time. Streams of writes then
-   * share their epoch's record, which with such epochs halves the cost of a light plan. It is not
-   * the default, since results and those acknowledgments are ten times as late. Use it where they
-   * may be. See journal/long-epochs-and-the-route.md.
+   * share their epoch's record, which takes a third off the cost of a light plan. It is not the
+   * default, since results and those acknowledgments are ten times as late. Use it where they may
+   * be. See journal/long-epochs-and-the-route.md.
    */
   boolean hasLongEpochs() {
     return epochMillis >= LONG_EPOCH_MILLIS;
