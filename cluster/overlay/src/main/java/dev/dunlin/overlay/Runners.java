@@ -32,6 +32,12 @@ public final class Runners {
     }
     shardsBySpare.forEach((spare, shard) ->
         sparesByOwner.computeIfAbsent(shard.owner(), _ -> new ArrayList<>()).add(spare));
+    sparesByOwner
+        .values()
+        .forEach(spares ->
+            spares.sort(
+                Comparator.comparingInt(
+                    spare -> shardOf(spare).orElseThrow().group().indexOf(spare))));
   }
 
   public static Runners of(Roster roster) {

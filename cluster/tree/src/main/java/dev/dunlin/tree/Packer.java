@@ -107,10 +107,16 @@ final class Packer {
       for (int way : ways) {
         int next = stop.ways[way];
         sendIfFed(
-            station.hosts(next, stop.hop) ? crew.othersAt(next) : crew.sparesAt(next),
+            station.hosts(next, stop.hop) ? crew.othersAt(next) : sparesFor(stop, next),
             messages[way]);
       }
     }
+  }
+
+  private List<NodeId> sparesFor(Stop stop, int next) {
+    long runners = stop.isWide || stop.isLast ? 3 : dev.dunlin.overlay.Turns.of("middle", 3);
+    List<NodeId> spares = crew.sparesAt(next);
+    return runners >= 3 ? spares : spares.stream().filter(out::feeds).limit(runners - 1).toList();
   }
 
   /** Returns what takes the part of a way that ends at this runner. */

@@ -119,7 +119,7 @@ final class StandIn {
   private boolean isSecond(Shard shard) {
     NodeId leader = log.leader(shard.id());
     return shard.group().stream()
-        .anyMatch(other ->
-            !other.equals(shard.owner()) && !other.equals(leader) && other.compareTo(self) < 0);
+        .takeWhile(other -> !other.equals(self))
+        .anyMatch(other -> !other.equals(shard.owner()) && !other.equals(leader));
   }
 }

@@ -68,7 +68,7 @@ final class Rests {
    * @param isOpen whether this one has its state
    * @param isLeftBehind whether the other is well ahead of it
    */
-  record Standing(boolean isLast, boolean isOpen, boolean isLeftBehind) {}
+  record Standing(boolean isLast, boolean isOpen, boolean isLeftBehind, boolean isSurplus) {}
 
   private final DoubleSupplier machineLoad;
   private final RandomGenerator random;
@@ -91,6 +91,7 @@ final class Rests {
   private long restMillis;
   private long changedAtMillis;
   private boolean isResting;
+  private boolean isBenched;
 
   /**
    * Whether it rests only because another spare does the work, and not for a failure of its own.
@@ -123,11 +124,19 @@ final class Rests {
     if (sampledAtMillis.isEmpty() || nowMillis - sampledAtMillis.getAsLong() >= SAMPLE_MILLIS) {
       sampledAtMillis = OptionalLong.of(nowMillis);
       load = machineLoad.getAsDouble();
-      if (isResting) {
+      if (isResting && !standing.isSurplus()) {
         reviewReturn(standing, nowMillis);
       }
     }
     reviewLag(standing, nowMillis);
+    if (standing.isSurplus() && !isResting) {
+      log.accept("it only keeps its shard warm, because the shard has enough runners");
+      change(nowMillis);
+      isBenched = true;
+    } else if (isBenched && !standing.isSurplus()) {
+      log.accept("it runs its shard as a spare again");
+      change(nowMillis);
+    }
   }
 
   private void reviewLag(Standing standing, long nowMillis) {
@@ -188,6 +197,7 @@ final class Rests {
   private void change(long nowMillis) {
     isResting = !isResting;
     yields = false;
+    isBenched = false;
     changedAtMillis = nowMillis;
     streak = 0;
   }

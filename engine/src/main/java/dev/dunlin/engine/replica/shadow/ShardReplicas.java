@@ -411,7 +411,8 @@ public final class ShardReplicas {
     return new Rests.Standing(
         spare.group().stream().allMatch(node -> spares.finished(spare.id(), node) == 0),
         isSpareRunning(),
-        spares.isLeftBehind(spare.id()));
+        spares.isLeftBehind(spare.id()),
+        spares.isSurplus(spare.id()));
   }
 
   /** Rows that nobody takes would still cost this node and their senders CPU. */

@@ -127,6 +127,17 @@ public final class Spares {
         .anyMatch(need -> need.aheadMillis() >= AHEAD_MILLIS_MIN);
   }
 
+  /** Whether a shard has enough runners without this node's spare. */
+  boolean isSurplus(ShardId shard) {
+    NodeId self = requireNonNull(placed).self();
+    long ahead =
+        sparesOf(shard).stream()
+            .takeWhile(node -> !node.equals(self))
+            .filter(node -> finished(shard, node) > 0)
+            .count();
+    return 1 + ahead >= dev.dunlin.overlay.Turns.of("runners", 3);
+  }
+
   /** Whether the shard's other spare says that it is well ahead of this node's. */
   public boolean isLeftBehind(ShardId shard) {
     return needs.keySet().stream()
