@@ -35,6 +35,7 @@ final class MessageWriter {
       if (body == null) {
         byte[] compressed = compression.compress(message);
         body = compressed == null ? message : compressed;
+        Kinds.count(message, body.length, frame.writerIndex() == 0);
         frame.writeInt(body.length | (compressed == null ? 0 : Compression.FLAG));
         sent = 0;
       }
