@@ -9,4 +9,14 @@ package dev.dunlin.tree;
  * @param relayedBytesMax what a relay takes from its row in one round. A shard with more than its
  *     share of that moves the round to the wide paths
  */
-public record Racing(long hedgeMillis, long askMillis, long keptBytesMax, long relayedBytesMax) {}
+public record Racing(long hedgeMillis, long askMillis, long keptBytesMax, long relayedBytesMax) {
+  @Override
+  public long hedgeMillis() {
+    return dev.dunlin.overlay.Turns.of("hedge", hedgeMillis);
+  }
+
+  @Override
+  public long askMillis() {
+    return dev.dunlin.overlay.Turns.of("ask", askMillis);
+  }
+}

@@ -39,7 +39,7 @@ final class Round {
   Round(int route, long epoch, Station station) {
     this.route = route;
     this.epoch = epoch;
-    isWide = !station.hasRelays();
+    isWide = !station.hasRelays() || dev.dunlin.overlay.Turns.of("wide", 0) == 1;
     covers = new Cover[station.stopCount()];
     outgoings = new Outgoing[station.stopCount()];
   }

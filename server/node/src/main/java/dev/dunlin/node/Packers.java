@@ -31,7 +31,7 @@ final class Packers implements Offload, AutoCloseable {
 
   @Override
   public void run(long bytes, Supplier<Runnable> work) {
-    if (bytes < BYTES_MIN) {
+    if (bytes < dev.dunlin.overlay.Turns.of("offload", BYTES_MIN >> 10) << 10) {
       work.get().run();
     } else {
       guarded.execute(() -> eventLoop.execute(work.get()));

@@ -50,7 +50,7 @@ final class BatchingSender implements ShardWorker.ExchangeSender {
       routedEpoch = epoch;
     }
     isHolding =
-        epoch <= routedEpoch
+        dev.dunlin.overlay.Turns.of("hold", 1) == 1 && epoch <= routedEpoch
             && epoch > routedEpoch - EPOCHS_BEHIND_MAX
             && workersEpoch >= epoch - 1;
     // The epoch's work begins only after these, so nothing could join them.

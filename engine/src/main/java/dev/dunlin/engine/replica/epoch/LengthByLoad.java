@@ -36,7 +36,7 @@ final class LengthByLoad implements EpochLength {
 
   @Override
   public long millis() {
-    return Math.round(millis);
+    return dev.dunlin.overlay.Turns.of("epoch", Math.round(millis));
   }
 
   /** A shard has one thread, which may be full while cores are idle. */
