@@ -14,6 +14,14 @@ final class Kinds {
   static synchronized void count(byte[] message, int bytes, boolean beginsFrame) {
     long[] counts = COUNTS.computeIfAbsent(kindOf(message), _ -> new long[3]);
     counts[0]++;
+    if (dev.dunlin.overlay.Turns.of("dump", 0) > 0) {
+      try (var out = new java.io.DataOutputStream(new java.io.FileOutputStream(System.getProperty("dunlin.turns") + ".dump" + ProcessHandle.current().pid(), true))) {
+        out.writeInt(message.length);
+        out.write(message);
+      } catch (java.io.IOException e) {
+        throw new java.io.UncheckedIOException(e);
+      }
+    }
     counts[1] += beginsFrame ? 1 : 0;
     counts[2] += bytes + 4;
     long now = System.currentTimeMillis();
@@ -45,7 +53,7 @@ final class Kinds {
           in.readLong();
           in.readLong();
           int hop = in.readInt();
-          yield (hop < 0 ? "tree" : route >= 0 ? "exchange" : route == -1 ? "barrier" : route == Integer.MIN_VALUE + 32 ? "writes" : route == Integer.MIN_VALUE + 33 ? "outcomes" : "feed") + hop;
+          yield (hop < 0 ? "tree" : route >= 0 ? "exchange" + route + "_" : route == -1 ? "barrier" : route == Integer.MIN_VALUE + 32 ? "writes" : route == Integer.MIN_VALUE + 33 ? "outcomes" : "feed") + hop;
         }
         case 5 -> "routed";
         case 6 -> "broadcast";
