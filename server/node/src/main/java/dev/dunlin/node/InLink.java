@@ -96,7 +96,7 @@ final class InLink extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (unconfirmedBytes >= CONFIRM_BYTES) {
+    if (unconfirmedBytes >= dev.dunlin.overlay.Turns.of("confirm", 128) << 10) {
       confirm();
     }
   }

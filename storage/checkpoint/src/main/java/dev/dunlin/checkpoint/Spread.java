@@ -45,7 +45,7 @@ final class Spread {
   /** The turn for saving some bytes of an owned shard's delta. */
   double saveMillis(long bytes, long deltaBytes) {
     double turn =
-        Math.min(millis / (double) ownedCount, (double) deltaBytes / SHARD_BYTES_PER_MILLI_MIN);
+        Math.min(millis / (double) ownedCount, (double) deltaBytes / (double) dev.dunlin.overlay.Turns.of("spread", (long) SHARD_BYTES_PER_MILLI_MIN));
     return turn * (double) bytes / (double) Math.max(1, deltaBytes);
   }
 

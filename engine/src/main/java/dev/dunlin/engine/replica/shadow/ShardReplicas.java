@@ -419,8 +419,9 @@ public final class ShardReplicas {
   private void announceRest(Shard spare) {
     long nowMillis = environment.eventLoop().nowMillis();
     if (ownSteps == null && nowMillis >= restRepeatAtMillis.orElse(nowMillis)) {
-      spares.announce(new ReplicaMessage.Rest(spare.id(), 2 * REPEAT_REST_MILLIS));
-      restRepeatAtMillis = OptionalLong.of(nowMillis + REPEAT_REST_MILLIS);
+      long repeatMillis = spares.isSurplus(spare.id()) ? environment.random().nextLong(15_000, 25_000) : REPEAT_REST_MILLIS;
+      spares.announce(new ReplicaMessage.Rest(spare.id(), repeatMillis + REPEAT_REST_MILLIS));
+      restRepeatAtMillis = OptionalLong.of(nowMillis + repeatMillis);
     } else if (ownSteps != null && restRepeatAtMillis.isPresent()) {
       spares.announce(new ReplicaMessage.Rest(spare.id(), 0));
       restRepeatAtMillis = OptionalLong.empty();
