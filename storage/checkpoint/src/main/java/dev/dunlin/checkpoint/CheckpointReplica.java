@@ -309,6 +309,8 @@ final class CheckpointReplica {
     if (current.isInGroup() && peers.areAllHeard()) {
       boolean isAwaited = awaitedCut > 0;
       long cut = isAwaited || copiesMerges ? safeCut : peers.endOfHistory(own, safeCut);
+      host.recentCopies.pause(
+          host.spread.noteOffered(peers.end(), peers.lastBytes(own), host.loop.nowMillis()));
       recent.advance(
           peers, isAwaited ? host.fullSpeed : host.recentCopies, () -> peers.recent(own, cut));
       history.advance(

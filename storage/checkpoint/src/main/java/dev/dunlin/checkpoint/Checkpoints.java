@@ -116,7 +116,11 @@ public final class Checkpoints {
     gone.forEach(this::discard);
     long ownedCount = replicas.values().stream().filter(CheckpointReplica::isOwner).count();
     long keptCount = replicas.values().stream().filter(CheckpointReplica::isKept).count();
-    host.spread.adopt(ownedCount, keptCount - ownedCount);
+    if (roster.hasGuests() && ownedCount == 0) {
+      host.spread.adoptAsGuest(keptCount, self);
+    } else {
+      host.spread.adopt(ownedCount, keptCount - ownedCount);
+    }
     merges.keep(keptCount);
     if (isStart) {
       replicas.values().forEach(merges::weighAtStart);

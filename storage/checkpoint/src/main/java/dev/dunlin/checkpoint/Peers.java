@@ -75,6 +75,16 @@ final class Peers {
     return sources.stream().mapToLong(peer -> inventory(peer).end()).max().orElse(0);
   }
 
+  /** The length of the shortest delta that ends at the last cut, or 0 if there is none. */
+  long lastBytes(Inventory own) {
+    Inventory all = joint(own);
+    return all.lengths().entrySet().stream()
+        .filter(delta -> delta.getKey().through() == all.end())
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(0);
+  }
+
   /** A source has failed us, so the others come first. */
   void demote(NodeId source) {
     if (sources.remove(source)) {
