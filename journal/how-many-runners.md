@@ -41,6 +41,22 @@ A kill of 5% takes all of some shard's runners in 3% of the draws with three, in
 
 A resting spare told all its neighbours so every 3 s, which is 111 frames among 800 nodes. It now waits as long as it has rested, up to 20 s.
 
+## What 800 real nodes showed
+
+One run had 200 machines of four cores and 1.5 million events/s, and the settings took turns of 45 s (`949899dbe`, parked). The first turn began before the ramp had ended, and the turns had different merges, so small differences mean nothing.
+
+| runners | packets a second for a machine | MB/s | cores for an owner; a spare; one that rests | from the first close until half of the owners had the last feed, ms |
+|---|---|---|---|---|
+| 3 | 6,017 | 12.5 | 0.46; 0.39; 0.25 | 612 |
+| 2 | 5,192 | 11.5 | 0.48; 0.43; 0.23 | 760 |
+| 2, on the grid | 10,010 | 9.8 | | |
+| 1, on the grid | 4,632 | 5.5 | 0.44; none; 0.16 | stalled for 6.8 s |
+
+**Three runners stay the default.** Two save about 15% of the CPU and of the packets, and were no quicker: the slowest shards are those whose runners are all on busy machines. The release, with one, fell 5 to 25 s behind on the same machines.
+We had expected two to win. We had also blamed the bytes, and the cost was in [the packets](convoys.md).
+
+When the turns went from one runner back to three, on the grid, 532 spares started at once and the cluster collapsed. So the count can be set only at a node's start. Two runners have been through kills only in the simulator.
+
 ## Checkpoints came in one burst
 
 A checkpoint's copies are 224 bytes an event, and `Spread` paced them by the node's own saves. A guest has none, so all 532 guests copied at full speed, at the same moment.
@@ -61,4 +77,13 @@ All shards cut at once and grow alike, so all 800 nodes began the same merge at 
 In the second, the slowest epochs fell where syncs and collections were most frequent. That is no proof, but merges need not be on time. Now a shard's replicas take turns, a third of 30 s apart, and a merge that waits for its turn only crawls.
 The price is that a replica has up to six more segments for a while. Merges of over 128 MB last long anyway, and do not wait.
 
+On nine real nodes, a merge of 0.14 CPU-seconds now ended after 4 to 12 s on different nodes.
+
 A slower pace for all was only argued: on busy machines the merge would have become late, and then run at full speed everywhere at once.
+
+## What did not help
+
+- **One thread for the collector.** Among the 800, a pause of 20 to 34 ms had only 17 ms of work, and its two threads waited for cores. We gave four of eight nodes one thread, on four busy cores. The two of them that were as busy as the others paused for 29 and 32 ms at the median, against 23 to 25.
+- **Fewer confirmations on the links** were only counted. We put them at 40 frames a second for a node of 800. Halving them needs longer timeouts, or more memory for each link.
+- **The event loop's profile is flat.** On three of the 800, sockets and TLS had about 30% of it, zstd 16% and the trees 7%. No other item had a tenth.
+- **Sending a relay's upper hops to only one or two of its runners** is in the parked commit. It was not timed among 800.

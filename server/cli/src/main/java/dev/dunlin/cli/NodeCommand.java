@@ -32,9 +32,9 @@ final class NodeCommand implements Callable<Integer> {
 
   /**
    * With 2, a shard's second spare runs only while the first does not keep up, and with 1 neither
-   * does. Each saves about a quarter of the nodes' CPU time and traffic. That is off because
-   * results then wait for a replay when a shard loses all its runners. Set it on every node, where
-   * the network is short. See journal/how-many-runners.md.
+   * does. Among 800 nodes, 2 saved about 15% of the CPU time and of the packets. That is off
+   * because results then wait for a replay when a shard loses all its runners. Set it on every
+   * node, where the network is short. See journal/how-many-runners.md.
    */
   private static final String RUNNERS_PROPERTY = "dunlin.runners";
 
