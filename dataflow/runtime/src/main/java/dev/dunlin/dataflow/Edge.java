@@ -4,6 +4,7 @@ import dev.dunlin.dataflow.match.CompiledExpression;
 import dev.dunlin.dataflow.match.Fanout;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** An arm from one operator to another, compiled once for all plan versions and shards. */
 record Edge(
@@ -13,6 +14,17 @@ record Edge(
     ExchangeInput exchangeInput,
     List<CompiledExpression> conditions,
     List<CompiledExpression> columns) {
+  /** So many calls on numbers, or a few dozen on texts or wide decimals. */
+  private static final long CHEAP_COST_MAX = 512;
+
+  boolean isCheap() {
+    return !isOpenEnded()
+        && Stream.concat(conditions.stream(), columns.stream())
+                .mapToLong(CompiledExpression::cost)
+                .sum()
+            <= CHEAP_COST_MAX;
+  }
+
   /** Whether one of its expressions may take any time for a row. */
   boolean isOpenEnded() {
     return anyOpenEnded(conditions) || anyOpenEnded(columns);

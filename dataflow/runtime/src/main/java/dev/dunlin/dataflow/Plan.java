@@ -70,6 +70,12 @@ public interface Plan {
   /** The scans that builds wait for, but for those of operators that are still being built. */
   List<Scan> scans();
 
+  /**
+   * Whether some readers have joined an operator's scan since that was to end at {@code end}, and
+   * all that they compute is sure to cost little for each row.
+   */
+  boolean haveOnlyCheapReadersJoined(int operator, long end);
+
   /** Whether it has a join that can multiply rows. Without one, no view can run away. */
   boolean hasAmplified();
 

@@ -133,6 +133,25 @@ record SharedPlan(
   }
 
   @Override
+  public boolean haveOnlyCheapReadersJoined(int operator, long end) {
+    Node source = nodes.find(operator);
+    List<Edge> joined =
+        source == null
+            ? List.of()
+            : source.taps().values().stream()
+                .filter(tap -> tap.end() > end)
+                .map(Tap::edge)
+                .toList();
+    return !joined.isEmpty()
+        && joined.stream().allMatch(Edge::isCheap)
+        && downstream(joined.stream().map(Edge::target).toList()).stream()
+            .map(nodes::get)
+            .allMatch(node ->
+                !Blame.isOpenEnded(node.operator().step())
+                    && node.edges().values().stream().allMatch(Edge::isCheap));
+  }
+
+  @Override
   public boolean hasAmplified() {
     return !multiplying.isEmpty();
   }

@@ -246,6 +246,18 @@ class SharingTest {
   }
 
   @Test
+  void aScanTellsWhetherItsNewReadersAreCheap() {
+    run.buildSlowly(RandomPlans.TABLES.getFirst());
+    var _ = add("SELECT a, count(*) FROM t WHERE b > 1 GROUP BY a");
+    Scan scan = run.plan().scans().getFirst();
+    assertThat(run.plan().haveOnlyCheapReadersJoined(scan.operator(), 0)).isTrue();
+    assertThat(run.plan().haveOnlyCheapReadersJoined(scan.operator(), scan.end())).isFalse();
+
+    var _ = add("SELECT b, count(*) FROM t WHERE s ~ 'a+b' GROUP BY b");
+    assertThat(run.plan().haveOnlyCheapReadersJoined(scan.operator(), 0)).isFalse();
+  }
+
+  @Test
   void buildsThatOverlapShareOneScan() {
     run.keepScansWhole();
     run.buildSlowly(RandomPlans.TABLES.getFirst());

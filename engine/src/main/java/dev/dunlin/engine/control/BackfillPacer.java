@@ -109,6 +109,12 @@ final class BackfillPacer {
    */
   private static final int RESTARTS_MAX = 2;
 
+  /**
+   * That cap, if the new builds' expressions are sure to be cheap. With a change at every step, it
+   * sets how many steps a build takes. See journal/definitions-in-a-large-catalog.md.
+   */
+  private static final double CHEAP_SCALE = 8;
+
   /** So many steps with no new build end a succession. */
   private static final int CALM_STEPS = 8;
 
@@ -178,6 +184,8 @@ final class BackfillPacer {
   private int restarts;
   private long calmSteps;
 
+  private @Nullable Plan observed;
+
   /** The last plan that was found to lack a logged step. */
   private @Nullable Plan unmoved;
 
@@ -203,6 +211,7 @@ final class BackfillPacer {
    * current}.
    */
   void observe(Plan plan, long current, long finishedNow) {
+    observed = plan;
     if (!unapplied.isEmpty() && (current > loggedAfter + GOVERNS_WITHIN_EPOCHS || hasMoved(plan))) {
       unapplied = List.of();
       stepEpoch = current;
@@ -338,7 +347,11 @@ final class BackfillPacer {
       }
       if (isCrowded) {
         // A view over a small table takes that many rows with no first step either.
-        scale = Math.min(scale, 1);
+        boolean areCheap =
+            observed != null
+                && observed.haveOnlyCheapReadersJoined(
+                    scan.operator(), ends.getOrDefault(scan.operator(), 0L));
+        scale = Math.min(scale, areCheap ? CHEAP_SCALE : 1);
       } else {
         scale = Math.min(scale, scan.amplified() ? AMPLIFIED_SCALE_MIN : FIRST_SCALE);
         scaleMin = FIRST_SCALE;

@@ -57,7 +57,8 @@ public final class CompiledExpression {
     return evaluator.evaluate(batch);
   }
 
-  long cost() {
+  /** See {@link EvaluationCost}. */
+  public long cost() {
     return cost;
   }
 
