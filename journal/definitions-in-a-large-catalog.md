@@ -62,6 +62,25 @@ Both builds ran `definitions.py --as-analyst` once, on three nodes and four busy
 
 The goal of 1 s is missed. The history grew to 1.8 million payments in these runs, and we take the time to be that of the builds' steps. We did not profile it.
 
+## Larger steps in a crowd, which gained nothing certain
+
+We logged each step of the pacer. With five changes a second some build joins at nearly every step, and each join caps the next step at 16,384 rows. Such a step took 10 to 70 ms of CPU, and came every 300 to 500 ms. So a table of 110,000 rows on a shard took seven steps or more.
+In a profile, 7% of the workers' time went into indexing conditions for new plans, and most of the rest into the operators.
+
+We raised that cap eight times: first for all builds, and then only where the new readers' expressions are sure to be cheap (eb0048568), which was so at 15 of 36 joins.
+Each row is one run with the 3,000 unlike views, 300,000 payments of history and 1,000 events/s, on three nodes that shared four busy cores. All answers were right.
+
+| | create to live, p50 s | replace to live | changes skipped, of about 103 | results' p99, ms |
+|---|---|---|---|---|
+| as it is | 3.2 | 3.4 | 27 | 622 |
+| as it is, again | 1.8 | 2.0 | 2 | 447 |
+| eight times, for all | 1.2 | 1.4 | 0 | 353 |
+| eight times, for cheap builds | 1.7 | 2.3 | 33 | 1,008 |
+| the same, again | 1.9 | 2.0 | 2 | 860 |
+
+The first and third rows looked like a clear gain, until the second showed how much the same build varies. At the goal's 50,000 events/s, with four new nodes and the generator on 16 cores, the larger cap for all gave 6.3 s, and 8.1 s with twice the budget for a step. The run to compare those with was starved by its host.
+**So the cap stays, and the goal of 1 s is still missed.** With only 100 views at 3,000 events/s, a view was live in 0.4 s at p50. The time is mostly the count of steps times the length of epochs, and 3,000 unlike views make the epochs long.
+
 ## Off the event loop
 
 Only a node that had never had a catalog planned on another thread. One that had fallen behind did so on its event loop, and on real machines [such nodes were voted out](slow-machines.md). So did every node that made a catalog snapshot.

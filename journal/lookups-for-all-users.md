@@ -61,6 +61,20 @@ Beside the model, on three nodes at 100,000 a second, the longest lookups took 1
 In both of those the meters refused the model after about 3.5 s, as too slow for each row. The script used to hide a refusal, so the earlier runs may have ended in the same way.
 In a third run the `CREATE` had no answer when our time limit ended it, after about 30 s. We do not know why.
 
+## The tail is not the collector's
+
+[At first](lookups.md) most of the tail had been G1's pauses, so we expected a quieter collector to meet the goal. `lookups.py` now matches each lookup with the pauses of all nodes' JVMs.
+Each row is one run of 15 s at 420,000 payments a second, with five nodes and the clients on 16 cores. The figures are in ms, for an administrator and then for a user with only the view.
+
+| collector | p50 | p99 | lookups that met a pause | the others' p99 | the rule's p99 |
+|---|---|---|---|---|---|
+| G1, as it is | 8.0, 8.9 | 21.0, 38.0 | 12 to 17% | 17 | 97 |
+| G1 with `MaxGCPauseMillis=5` and `G1NewSizePercent=1` | 6.6, 7.5 | 15.0, 16.8 | 5% | 15 | 74 |
+| ZGC | 6.7, 7.4 | 16.5, 20.6 | 2% | 17 | 89 |
+
+**The goal of 10 ms is missed with each,** and even by the lookups that met no pause. The median alone is 7 ms, over HTTP and from a Python client, and we did not find where that goes.
+Shorter pauses did cut the worst of the tail. One short run with three views says nothing of what they cost under 3,000, so the default stays.
+
 ## What is left
 
 In a cluster whose owners are at most half of its members, the shards' answers prove too little, so an ordinary user's lookup waits for a new version.
