@@ -55,7 +55,9 @@ One run had 200 machines of four cores and 1.5 million events/s, and the setting
 **Three runners stay the default.** Two save about 15% of the CPU and of the packets, and were no quicker: the slowest shards are those whose runners are all on busy machines. The release, with one, fell 5 to 25 s behind on the same machines.
 We had expected two to win. We had also blamed the bytes, and the cost was in [the packets](convoys.md).
 
-When the turns went from one runner back to three, on the grid, 532 spares started at once and the cluster collapsed. So the count can be set only at a node's start. Two runners have been through kills only in the simulator.
+When the turns went from one runner back to three, on the grid, 532 spares started at once and the cluster collapsed. So the count can be set only at a node's start.
+
+With two runners, `dunlin chaos` passed on nine real nodes, through a kill and two kinds of pause (seed 6111). Two seeds in seven of the simulator now have one or two runners.
 
 ## Checkpoints came in one burst
 
