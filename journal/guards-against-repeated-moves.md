@@ -20,6 +20,8 @@ Each had been dropped for a reason, which had to be met in another way.
 
 A first mark stays short, since only three of 145 real nodes asked twice, and a marked node runs no spare.
 
+On [the next 800 real nodes](stalls-among-800-nodes.md#the-next-run) nobody asked while the views were made. But rosters were nearly as many as before, since spares now depose a slow owner sooner.
+
 ## What was not shown
 
 `StarvationTest` fails without the bound on takeovers while many shards have them. **Simulations hardly show it.** On 48 crowded nodes with all links stalling every 1.2 s, one owner asked in 18 s without it, and none with it. On 32 with a stall every 2 s, nobody asked, with or without it. With half of the machines' links stalling every 0.7 s, one owner asked in both.

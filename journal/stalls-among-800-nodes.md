@@ -41,3 +41,20 @@ Both were level 8 to 10 s after the stall. A spare that rests gives its machine'
 The refusals come because the checkpoint was 22 s late by then.
 
 Bounding the backlog that is let in was argued, and not built. A write's wait counts from when it was planned, so one that is held back is no less late.
+
+## The next run
+
+`44aa9b0cb` had all of this, with changes to the trees, the pace of epochs and the merges, and ran on other machines. So no gain below is that of one change.
+
+| 800 nodes at the full rate | `949899dbe` | `44aa9b0cb` |
+|---|---|---|
+| the barrier has reached half of the owners, ms | 196 | 98 |
+| the last owner's close is committed | 398 | 132 |
+| rosters a minute with no fault | 12 | about 11, in batches of four |
+| routing terms in a kill of 40 | 1, in a cluster that had already fallen behind | 0 |
+
+**The guess about the snapshot fits.** It came before the load, in an epoch with 112 control records. 242 owners logged a wait for it, of 0.9 s at the median and 4.8 s at most. No such wait came at the full rate.
+
+**Hand-overs did not stop.** 34 owners asked in the four minutes before the kill, none of them twice. They came in a batch every 21 s, and each batch took four rosters, of which one changes owners.
+
+The kill's 13 promotions all went on from a running spare. The last subscriber's p99 was still 2.2 to 2.9 s for 15 s. The logs name no shard or route that all waited for. Many owners' epochs took 1.5 to 2 s, while the replace was built, the vote ran, substitutes began to copy, and about 75 nodes fetched versions for subscribers. We did not find which of those costs most.

@@ -30,6 +30,8 @@ With both, the longest wait through a term fell from 5.0 s to under 1. The secon
 
 We first had a spare send only the epochs that its owner had yet to finish. But a third shard that replays needs older ones too, and the owner's resends wait in its worker's queue.
 
+No real routing term has been timed with these changes. A later run without them had one of 24 s, in a cluster that was already overloaded: an heir with no copy had to replay 49 epochs, whose rounds were gone. That replay took 20 s of it, and these changes do not shorten it.
+
 ## What is left
 
 - The rounds that only the lagging owner needs are still done again by all. On its starved machine that made the 2 s above.
