@@ -125,6 +125,23 @@ If that `CHECK` is named `deleted at the start`, it takes only the keys that mat
 
 ## Stores
 
+[The formats](../docs/internals/formats.md#stores) have the main kinds. These are the others:
+
+| kind | holds | id | columns |
+|---|---|---|---|
+| 6 | the shard's clock | 0 | a constant, whose weights add up to microseconds |
+| 7 | forgotten writes | 0 | date, hash of a producer, its highest forgotten sequence |
+| 10 | dates | 0 | an epoch, and a time by which it had closed |
+| 11 | kind 7's overflow from memory | 0 | hash of a producer, its highest forgotten sequence |
+| 12 | overtaken keys | the staging table's number | a key that another write changed while it was staged |
+| 13 | row widths | the table's number | each power of two, from 2,048, that has bounded its widest row |
+| 14 | long outcomes | the table's number | as kind 1 |
+| 20 | restored positions | the source's id | an old shard's first and last hash, partition, position |
+| 21 | the writes of dated producers that were saved whole in one piece, in place of kind 1 | 0 | epoch, producer, the sequence without its low 10 bits, those bits |
+| 24 | each key's last record from a source | the source's id, above the table's number | key, partition, timestamp, version, revision, digest, and 1 if it is tied or 2 if its next record may be |
+| 25 | those of kind 24 that are tied | the same | the same |
+| 119 | the records that kind 24 has left out | the same | the same, with the leader's epoch above the partition, and the record's position for a digest |
+
 - **Kind 0.** Part 0 has the definitions and orders since the snapshot, 1 the nodes' interests in relations' changes, and 2 the control records of the checkpoint's own epoch. Part 4 is the snapshot in zlib format, or part 3 uncompressed before format 7. From level 9, part 5 has each table's horizon in each epoch of part 0.
 - **Kind 1.** Place -1 has an idempotency key's request and a commit's answers, and each lower place one claim to that key. An outcome takes a row for each 4 KiB. From format 8 on, a commit's larger returned rows are in their tables' stores of kind 14, and its description then starts with byte 126 and lists those tables.
   One of over 256 bytes with returned rows goes to kind 14, and leaves tag 126 and its table's number here. Without an idempotency key, it leaves an error. A restored outcome has tag 125 and its range, at a place from 2<sup>31</sup> - 1 down.
