@@ -60,13 +60,44 @@ Epochs shrank whenever the median machine was under 65% busy, and grew again abo
 
 Half as many rows should finish sooner, and they did not. We take it that the full machines queued. That is not proven, since a slow epoch also makes the next one long. The last row also had no relays, and no merge of stored files fell into it, where all nodes merged at once in the others.
 
-## What we changed
+## What we changed, and the next run
 
-| change | what it gains |
+`44aa9b0cb` ran with the defaults on 200 other machines, whose hosts took about as much: 4% of the median one, and 25% at the 90th percentile.
+It also had quicker takeovers, [convoys](convoys.md), and copies and merges in turns, and its compiler was less than half as busy. **So no change was timed by itself,** and the last column has only what the counts show.
+
+| change | in the next run |
 |---|---|
-| With spares, an epoch lasts at least half the median time to finish, up to the old limit | Meant to shorten the tail, and not the median |
-| A relay takes four times as much of the write route as of others | By the counts above, a sixth of all messages |
-| A runner keeps a hop that a mate has sent while it was packing | By the trace, a tenth of the sends on the later hops |
+| With spares, an epoch lasts at least half the median time to finish, up to the old limit | It set the pace: the median machine was 59% busy, and epochs stayed near 190 ms, where the old rule would have shortened them. We have no run without it |
+| A relay takes four times as much of the write route as of others | The counted messages had no write on the grid, where those had been 15% of all. Shorter epochs helped, but some shard's part was over about the old limit in 5 of 19 traced epochs |
+| A runner keeps a hop that a mate has sent while it was packing | Of 158 times that 100 hops between relays were packed, 18 were overtaken, and so not sent |
+
+| ms since the first close, as medians over the epochs | first run | second |
+|---|---|---|
+| between epochs | 271 | 194 |
+| half of the owners have the barrier | 196 | 98 |
+| half have the last changes | 612 | 451 |
+| the last one has them | 767 | 501 |
+| half have them, in the slowest 1% of epochs | 2,047 | 1,074 |
+| packets that the median machine sent in a second | 6,400 | 4,400 |
+
+The first run's sample includes the last 9 s of its ramp, with quicker epochs, and the step to the full rate, with its slowest.
+
+**No part stands out any more.** Nine paths to a typical owner took 465 ms on average.
+
+| part | ms |
+|---|---|
+| the slowest close and commit | 77 |
+| the slowest workers | 109 |
+| packing and decoding, their queues, and convoys' waits | 130 |
+| wire and socket | 88 |
+| link | 39 |
+| hedges | 23 |
+
+A result also waits for up to 50 ms in its client and 194 in the open epoch. **So a p99 of 500 ms is out of this design's reach on such machines.** These are what we would try next:
+
+- **The largest exchange now fits the relays, and holds up the small ones there.** On a relay's one packer they waited 12 ms at each hop on average, and 30 in a tenth of the paths. Several relays for that route alone would now pay.
+- **Twice in 45 s the median worker was two to four times slower for about a second,** with no more rows than usual in the one such epoch that was traced. All runners share that, so racing cannot hide it.
+  The second time, the first step of every shard took about 200 ms, in the epoch after a hurried one. We suspect a change of the plan, and did not find the cause of either.
 
 ## What we did not keep
 
