@@ -43,3 +43,5 @@ Nine real nodes with TLS and the full set, at 6,000 events/s on four busy cores,
 | 25 ms | 4.1, 4.0 | 4.6, 4.6 | 387, 434 |
 
 Three shards drift apart far less than 266, whose frames between relays held 1.5 messages. So this shows only that the rule keeps a depth together, and may cost some 15 ms.
+
+The next 800 real nodes (`44aa9b0cb`) sent 31% fewer packets, though their epochs were 194 ms apart and not 271. That run also kept the writes on the relays and dropped hops that a mate had sent, and its frames were not counted. **So the convoys' own gain there is not known.**

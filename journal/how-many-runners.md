@@ -89,3 +89,10 @@ A slower pace for all was only argued: on busy machines the merge would have bec
 - **Fewer confirmations on the links** were only counted. We put them at 40 frames a second for a node of 800. Halving them needs longer timeouts, or more memory for each link.
 - **The event loop's profile is flat.** On three of the 800, sockets and TLS had about 30% of it, zstd 16% and the trees 7%. No other item had a tenth.
 - **Sending a relay's upper hops to only one or two of its runners** is in the parked commit. It was not timed among 800.
+
+## The next run of 800
+
+`44aa9b0cb` had all of this and several other changes, with three runners, on other machines. It held the load through a kill of 40 nodes, with nothing refused. No change was timed by itself there.
+An owner used 0.41 cores and a spare 0.36, of which the compilers now took 0.05 and not 0.10. Only 26 of 504 spares rested, where 61 of 501 had.
+
+Each node merged for about 0.3 CPU-seconds in the 45 s that we sampled, and the slowest epoch took 1,090 ms. For 15 s near the end, results were still some 300 ms later than usual, with twice as many collections. We did not find out why, and cannot rule the merges out.
