@@ -57,4 +57,6 @@ Bounding the backlog that is let in was argued, and not built. A write's wait co
 
 **Hand-overs did not stop.** 34 owners asked in the four minutes before the kill, none of them twice. They came in a batch every 21 s, and each batch took four rosters, of which one changes owners.
 
-The kill's 13 promotions all went on from a running spare. The last subscriber's p99 was still 2.2 to 2.9 s for 15 s. The logs name no shard or route that all waited for. Many owners' epochs took 1.5 to 2 s, while the replace was built, the vote ran, substitutes began to copy, and about 75 nodes fetched versions for subscribers. We did not find which of those costs most.
+The kill's 13 promotions all went on from a running spare. The last subscriber's p99 was still 2.2 to 2.9 s for 15 s. The logs name no shard or route that all waited for.
+The median was 1.3 s once the replace had begun, and 2.0 to 2.25 s from the kill until the roster, 2.4 s later. So the peak came before any promotion or copy. We suspect the shards that were left with one or two busy runners, but no trace spans the kill.
+In the simulator, a shard whose only runner has 70% stolen gave all clients a median of 2.1 s at first, and then 0.5 to 1.1. Nothing hides that yet.
