@@ -26,3 +26,11 @@ Only the first way of each was built.
 ## What it costs
 
 A connection with unanswered writes is pinged once for each 40 ms of silence, where it was pinged four times a second. That has not been measured on a large cluster.
+
+## What is left among 800 nodes
+
+In a run through a kill of 40 nodes, about 1,300 of two million writes took over 3 s to be acknowledged, and the longest 18.5 s. They came in runs of 20 a second that were all answered at once, so each run was one writer that stayed on one node.
+The two longest began 15 and 19 s after the kill, before any node had returned. The traces name no writer. But the generators fit two live nodes of one machine that was 100% busy, whose spares were 5 to 9 s behind at about that time.
+
+So a node can probably answer pings and still hold writes, and no rule above then moves its client. We did not find what held them.
+A client could avoid a node on which a write has waited for 1.5 s. That was not built: it would spare under 0.1% of the writes, and would move every client in a stall of the whole cluster, which we could no longer try at that size.
