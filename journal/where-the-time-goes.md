@@ -398,3 +398,29 @@ The release's first start failed, and cost 50 core-hours: we started it while so
 ## The question for 800 nodes, a sixth time
 
 With the trace's findings fixed, and default settings, what are the p99 and the cost of a kill of 40 nodes during a replace? The machines are as before, and the answers are checked.
+
+## What the sixth run showed
+
+**It held the load through the kill, refused nothing, and had right answers. Its p99 of 2,038 ms is just over the limit.** This was `44aa9b0cb`, with [the trace's fixes](a-round-hop-by-hop.md), [convoys](convoys.md) and quicker takeovers. None was timed by itself at this size.
+
+```sh
+machine.sh generate run --rate 1500000 --writers 800 --batch 50ms --history 0 --ramp 100s --warm-up 30s --for 120s --seed 70431 --expect-faults
+machine.sh faults $START 70433 kill@205
+```
+
+The replace was of one more view, an aggregate of all large payments, which the check does not cover. It began 1.4 s before the kill, and took 12.6 s. The code cache was made once and copied to all machines.
+
+| ms | p50 | p99 | p99.9 | most |
+|---|---|---|---|---|
+| revision to result | 606 | 2,038 | 3,016 | 18,688 |
+| acknowledgment | 387 | 1,260 | 2,614 | 18,480 |
+
+The waits until the last subscriber had a write, with the victims' clients, were 619 and 1,366 ms at p50 and p99 in the minute before the replace. In the kill's own 10 s they were 1,655 and 5,956.
+
+Results were already 1.3 s late from the replace's first steps when the nodes died, and the vote came 2.5 s later. No trace spans the kill, so we cannot say what the rest is. The few longest waits were [single writers on a starved machine](second-node.md).
+
+## The question for 800 nodes, a seventh time
+
+Does the final code hold the main job itself, with a change of a query every 5 s, as the release's 3,562 ms had? The seeds are 70441 to 70443, and the kill and the window are as in the sixth run. Whatever it shows is reported beside that run.
+
+Thirty of the machines then answer another question, for which one machine has too few cores: do 30 nodes of four cores sustain the peak day's 4.5 million events a second?
