@@ -12,6 +12,15 @@ CREATE = "SET write_id = 'create:1'; CREATE MATERIALIZED VIEW n AS SELECT id % 9
 BUILDING = "SELECT count(*) FROM dunlin.queries WHERE state <> 'live'"
 
 
+def repeat(cluster, text):
+    """It waits for several builds of 200 steps each, whose speed is not what this tests. All else has 90 s."""
+    answer = spawn(cluster.insist, text, seconds=480)
+    while not answer.done():
+        assert until(lambda: answer.done() or cluster.ask(BUILDING).rows > [(0,)], 90), f"no answer to {text}"
+        time.sleep(1)
+    return answer.result()
+
+
 def repeat_across_a_stop(cluster, first_launcher):
     launcher, cluster.launcher = cluster.launcher, first_launcher
     cluster.found(3)
@@ -30,8 +39,7 @@ def repeat_across_a_stop(cluster, first_launcher):
 
     cluster.launcher = launcher
     cluster.start(0, 1, 2)
-    # These wait for several builds of 200 steps each, whose speed is not what this tests.
-    answers = [cluster.insist(text, seconds=480) for text in (REPLACE, CREATE)]
+    answers = [repeat(cluster, text) for text in (REPLACE, CREATE)]
     time.sleep(2)
     assert until(lambda: cluster.must(BUILDING) == [(0,)], 90)
     # Rebuilds make query versions too, so only those with the new text count.

@@ -35,6 +35,9 @@ public final class Simulation {
   /** The wide logs of every fifth seed commit on five of nine. */
   private static final int OTHER_LOG_QUORUM = 5;
 
+  /** From here on, two seeds in seven have one or two runners for a shard, this and the next. */
+  static final long FIRST_SEED_WITH_RESERVES = Fault.FIRST_SEED_OF_ALL_KINDS + 1_004;
+
   /** Nodes of odd seeds have only so much room for caches. */
   private static final List<Long> CACHE_BYTES = List.of(1L, 20_000L, 60_000L);
 
@@ -90,7 +93,10 @@ public final class Simulation {
                 ? Layout.drawWithSeveralHops(random)
                 : Layout.draw(random);
     int logQuorum = seed % 5 == 4 ? OTHER_LOG_QUORUM : layout.settings().logQuorum();
-    int runnerCount = seed % 7 < 5 ? layout.settings().runnerCount() : (int) (seed % 7) - 4;
+    int runnerCount =
+        seed < FIRST_SEED_WITH_RESERVES || seed % 7 < 5
+            ? layout.settings().runnerCount()
+            : (int) (seed % 7) - 4;
     stage =
         new Stage(
             layout.with(layout.settings().withLogQuorum(logQuorum).withRunnerCount(runnerCount)),

@@ -118,19 +118,22 @@ class LargeExpiryTest {
     assertThat(changesOf(live)).isEqualTo(Map.of("EXPIRE EXPIRY", OLD_ROWS + 2, "DELETE WRITE", 1));
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        DAILY + " HAVING min(id) < 10",
-        "SELECT * FROM ("
-            + PLACES
-            + "PARTITION BY at::date ORDER BY id) FROM events GROUP BY 1, 2, 3) s WHERE sum <= 10"
-      })
-  void aViewThatShowsFewOfThemGoesOn(String query) {
+  @Test
+  void aViewThatShowsFewOfThemGoesOn() {
+    expectOnlyTenToExpire(DAILY + " HAVING min(id) < 10", 0);
+  }
+
+  @Test
+  void soDoesAWindowFunctionAfterACheckpoint() {
+    String places = PLACES + "PARTITION BY at::date ORDER BY id) FROM events GROUP BY 1, 2, 3";
+    expectOnlyTenToExpire("SELECT * FROM (" + places + ") s WHERE sum <= 10", 15_000_000);
+  }
+
+  private void expectOnlyTenToExpire(String query, long quietMicros) {
     shop.view("v", query);
     Subscription live = subscribe(OptionalLong.empty());
     shop.console.await(live.next());
-    shop.console.scheduler.runFor(15_000_000);
+    shop.console.scheduler.runFor(quietMicros);
 
     expire();
 

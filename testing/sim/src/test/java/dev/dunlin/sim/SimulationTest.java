@@ -159,6 +159,21 @@ class SimulationTest {
     assertThat(seeds.tallies()).containsKey("faults of kind LOSE_RUNNERS");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"STALL_LEADERS", "LOSE_RUNNERS", "LOSE_QUORUM"})
+  void fewerRunnersKeepThePromises(Fault fault) {
+    Simulation.Options options =
+        new Simulation.Options(
+            Optional.of(List.of(fault)),
+            Optional.empty(),
+            Optional.of(Workload.Mix.STREAMING),
+            /* hasGuests= */ true);
+    Seeds seeds = Seeds.run(Simulation.FIRST_SEED_WITH_RESERVES, 2, options, System.out);
+
+    assertThat(seeds.failures()).isEmpty();
+    assertThat(seeds.tallies()).containsKey("faults of kind " + fault);
+  }
+
   @Test
   void viewsThatReadTheTimeKeepThePromises() {
     Simulation.Options options =

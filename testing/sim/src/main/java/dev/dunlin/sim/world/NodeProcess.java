@@ -39,7 +39,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** One life of a node: the production engine, on queues that stand in for its threads. */
 public final class NodeProcess {
@@ -649,8 +648,9 @@ public final class NodeProcess {
         check(mayLackRounds(), "a needless routing term: %s".formatted(line));
         // While all owners stay, a request does not excuse what the new term disturbs.
         // This node may be the first to adopt the roster that has changed one.
-        if (Stream.of(roster(), cluster.rosters().newest())
-            .anyMatch(roster -> !roster.routingTerms().formerOwners().isEmpty())) {
+        Roster known = cluster.rosters().newest();
+        Roster newest = roster().number() > known.number() ? roster() : known;
+        if (!newest.routingTerms().formerOwners().isEmpty()) {
           noteLoss(machine);
         }
       } else if (line.startsWith("shard ")) {
