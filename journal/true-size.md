@@ -186,3 +186,40 @@ Nothing of that. The run [failed while it loaded its history](bugs/bulk-load-fil
 ## The question
 
 The same, with the fix of the bulk load, and with checked answers. A second cluster with a tenth of the history runs beside it, to show which costs grow with the history, and is given back first.
+
+## What it showed
+
+**The first try, on `dc55884a6`, failed.** The large load fell to 45,000 payments a second, and we ended it. On the tenth, every build timed out after 120 s and 0.56% of the inputs were refused, with right answers.
+Both had one cause: after a bulk load, [the planner's own moves held up all builds](bugs/moves-hold-up-builds.md). We had also pinned the nodes to one core for the first three minutes of the load, by mistake.
+
+**The second try had right answers and refused nothing, but most tasks miss their goals.** It was `dd08a8a36`, whose benchmark begins its history at the real rate, so that those moves end while the table is small. That build has none of the [later changes to builds, drains and starts](cold-scans-and-drains.md), and there was no time for a third try.
+
+```sh
+machine.sh generate run --scenario true-size --shards 2 --share 0.85 --rate 11250 --seed 70412 --batch 50ms \
+  --ramp 120s --warm-up 60s --for 120s --patience 150s --tasks limit,recent,whole,since,filter,where,aggregate,join,now,twenty,beside,shorten,cold
+```
+
+The nodes had `--shards-per-node 1 --nodes-per-shard 3 --epoch-millis 190 --keep-changes 1m --remember-writes 10m`. The 241 million payments loaded in 42 minutes, with no full heap, though single epochs took over 20 s. A profiler sampled each node for 12 s of every minute.
+
+| | goal, s | took, s | on the tenth | p99 meanwhile, ms |
+|---|---|---|---|---|
+| two minutes with no task | | | | 364 |
+| `limit` | 0.1 | 0.54 | 0.43 | 347 |
+| `recent` | 1 | 1.5 | 1.1 | 372 |
+| `whole` | 30 | 32 | 3.1 | 357 |
+| `since` | 2 | 10 | 3.0 | 5,042 |
+| `filter` | 10 | 24 | 3.3 | 465 |
+| `where` | 20 | 46 | 4.3 | 611 |
+| `aggregate` | 45 | 139 | 6.4 | 4,161 |
+| `join` | 60 | over 150 | 14 | 1,461 |
+| `now` | 2 | 40 | 11 | 6,548 |
+| `twenty` | 120 | over 150 | 39 | 1,897 |
+| `beside` | twice `filter` | over 150 | 26 | 6,570 |
+| `shorten` | 300 | over 150 | 56 | 1,241 |
+
+The tasks were cut off at 150 s, so `shorten` was not judged. The retention took 229 s more to end. Over the whole run the p99 was 3,908 ms.
+
+- **Reads stop nothing now,** and steady expiry is within its 500 ms. That stretch was two minutes and not twenty, and had no burst. A node had 7.6 GB then, which is about 190 B a payment on three nodes.
+- **Builds still show.** Only `filter` stayed within 1.5 times the steady p99. We have not explained why `since`, which reads little, made results 5 s late.
+- **A killed owner** made results up to 2.2 s late, where the goal is 1 and the release took 12. They were 2.4 s late again as it returned.
+- The cold start was left out, since it had [cost the tenth its check](cold-scans-and-drains.md#a-tenth-on-seven-real-machines).
