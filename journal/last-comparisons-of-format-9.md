@@ -93,3 +93,90 @@ Here the two differ by at most 3% in CPU time at every rate. So that gain was pr
 
 The quiet phase is worse than most faults, probably because I had halved the warm-up and other clusters were loading on the same disk. So it is no yardstick, and the random pauses after it may suffer too.
 The latest of all 0.9's results took 415 to 619 in a kill or a long pause, and up to 935 in the random pauses. A node used 0.18 to 0.27 cores, against 0.10 to 0.20 in 0.8.
+
+## Steady load and unlike views
+
+`32fb8560` has the final code. Steady load had all 32 cores, queries of seed 120601, and the manual's options.
+Unlike views then had 16, with `make_unlike.py --seed 120621`, seeds 120631 to 120633, and `--nodes 5 --cores-per-node 3 --memory-per-node 8g --rate 100000 --cards 200000 --history 0 --ramp 20s --warm-up 10s --for 12s`.
+
+| seed | build | host | results | acknowledgment | `INSERT` | lookup: table, view | events a CPU-second | unlike views |
+|---|---|---|---|---|---|---|---|---|
+| 120611 | 0.8 | 1,362 | my time limit ended its check | | | | | 7 s behind, and ended likewise |
+| | 0.9 | 872 | 164/1,042. **The lag grew by 308** | 55/352 | 36/2,052 | 12/274, 12/302 | 25,150 | 1,272/**4,096**, 7,946 |
+| 120612 | 0.8 | 2 | 54/395 | 19/297 | 7/134 | 3/30, 4/27 | 27,319 | 299/857, 7,708. **47,997 refused** |
+| | 0.9 | 2 | 50/480 | 18/329 | 6/331 | 3/29, 4/29 | 26,678 | 268/800, 7,612 |
+| 120613 | 0.8 | 1 | 50/268 | 18/169 | 6/53 | 3/32, 4/29 | 27,853 | 262/1,071, 7,757. **29,004 refused** |
+| | 0.9 | 2 | 50/227 | 17/134 | 6/50 | 3/31, 4/30 | 26,959 | 374/1,315, 7,676 |
+
+An event costs 0.9 about 3% more. Both builds' p99 is well over [format 7's](last-comparisons-of-format-7.md) 134 to 218 with the same command, and moves with that of acknowledgments. The disk may have been slower, which I did not measure.
+The highest rate under unlike views was not sought.
+
+## All subscribed, and the baseline
+
+`4af7116f` on 16 cores. **These turns were not alike:** beside 0.9 ran a rolling upgrade and backups, and the machine used a quarter more CPU than in the other turns.
+With `--subscribe-all`, the method was that of the highest rate, with heaps of 7 GB, queries of seed 120501, and a first run of 12 s after 24.
+
+| seed | build | host | 200,000, on cold code | highest |
+|---|---|---|---|---|
+| 120511 | 0.8 | 395 | 618/1,588, 21,870. **687,879 refused** | 345,000: 322/753, 27,686 |
+| | 0.9 | 256 | 598/1,165, 17,282. **The lag grew by 214** | 345,000: 600/1,608, 29,518 |
+| 120512 | 0.8 | 147 | 368/561, 14,958 | 380,000: 452/903, 30,087 |
+| | 0.9 | 274 | 767/1,290, 17,085 | 380,000: 895/**2,244**, 31,041 |
+| 120513 | 0.8 | 110 | 202/365, 16,733 | 420,000: 436/1,576, 32,681. **The lag grew by 297** |
+| | 0.9 | 96 | 383/607, 15,677 | 345,000: 292/638, 28,454 |
+
+[The baseline](baseline.md) ran next, in 0.8's turns, with queries of seed 120521. The rate was lowered to suit its 16 cores:
+`--rate 100000 --nodes 5 --cores-per-node 3 --memory-per-node 7g --cards 500000 --history 500000 --warm-up 20s --for 15s`.
+
+| seed | `2d14ecd` | 0.9 |
+|---|---|---|
+| 120531 | 116/259, 11,013 | 89/406, 10,158 |
+| 120532 | 74/132, 11,510 | 46/133, 11,998 |
+| 120533 | 75/151, 11,536 | 46/292, 11,971 |
+
+## Upgrades and backups
+
+`4af7116f` on 8 cores, beside the series above. The scripts need what only 0.9 has, so 0.8 was not run.
+
+**From 0.8.** Three nodes of two cores were loaded with `--set full --history 20000000 --cards 200000` and seeds 120311 to 120313, and stopped. From `cluster start` with 0.9, it took 10.2, 8.0 and 6.9 s until a write showed in a fresh read of a view.
+All views were live at their former query versions. Eleven had the same rows as before, and a twelfth, which was larger, the same count.
+
+```sh
+bench/maintenance/upgrade.py --nodes 4 --cores-per-node 2 --heap-mb 5000 --payments 300000 --cards 100000 --rate 20000 --seconds 140 --warm-up 12 --quiet 1
+bench/maintenance/backup.py --nodes 3 --cores-per-node 2 --heap-mb 6000 --payments 5000000 --cards 200000 --rate 40000 --seconds 50 --quiet 8 --warm-up 15 --views-seconds 5
+```
+
+| seed | restarts under load, of 8 | the p99 of each | all | writes that got a `57P03` |
+|---|---|---|---|---|
+| 120321 | 5 | 1,015, 1,594, 561, 466, 506 | 179/1,025 | 2 |
+| 120322 | 5 | 954, 521, 447, 338, 263 | 167/810 | 2 |
+| 120323 | 7 | 552, 765, 458, 357, 336, 347, 326 | 132/601 | 1 |
+
+My load was too short, so the kill and `raise-level` met none. [Earlier runs](rolling-upgrades.md) have those, and traced such errors to the stopping node.
+
+| seed | MB sent, of the backup's size | between backups | in them | restore of the tables |
+|---|---|---|---|---|
+| 120331 | 150 of 150, 18 of 168, and at rest 61 of 186 | 196/377 | 261/568 | 9.9 s |
+| 120332 | 151 of 151, 17 of 168, and at rest 61 of 186 | 195/367 | 239/424 | 9.6 s |
+| 120333 | 149 of 149, 15 of 164, 47 of 178, and at rest 8 of 186 | 139/302 | 152/319 | 9.7 s |
+
+The restored payments were equal. The script does not wait for the load's own check of the views. A third backup sent 26 or 33%, probably after a merge.
+
+## Subscribers and changing views
+
+`32fb8560` on 16 cores, beside the unlike views. The subscribers had the manual's command, and all 40,000 copies were exact.
+
+| seed | host | none | all connect, in 18 s | all follow | 10,000 reconnect | after that |
+|---|---|---|---|---|---|---|
+| 120401 | 872 | 49/116 | 426/2,179 | 107/206 | 213/419 | 35/173 |
+| 120402 | 2 | 32/56 | 117/984 | 32/84 | 55/314 | 27/72 |
+| 120403 | 2 | 28/64 | 136/1,334 | 28/69 | 67/315 | 25/69 |
+
+Changing views had `make_unlike.py --seed 120411`, and
+`--scenario churn --change-every 200ms --kill-every 0 --nodes 4 --cores-per-node 4 --memory-per-node 8g --rate 50000 --cards 100000 --history 20000 --ramp 8s --warm-up 10s --for 15s`.
+
+| seed | build | host | results | made, skipped | create: p50, longest | replace: p50, longest |
+|---|---|---|---|---|---|---|
+| 120412 | 0.9 | 1,362 | 1,039/**2,668** | 13, 67 | 5.0, 12.0 s | 11.5, 12.4 s |
+| 120413 | 0.9 | 2 | 260/566 | 9, 68 | 11.1, 14.7 s | 14.4, 15.9 s |
+| 120414 | 0.9 | 1 | 240/566 | 9, 68 | 0.7, 14.7 s | 13.0, 13.6 s |
