@@ -19,7 +19,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 | [Membership and failover](#membership-and-failover) | 14 | 7 | 5 |  |  | 1 | 7 | 4 |  |
 | [Disks](#disks) | 6 |  | 1 | 17 | 2 |  | 9 |  |  |
 | [Memory and CPU](#memory-and-cpu) |  |  |  | 48 |  |  | 2 | 1 |  |
-| [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 5 |  |
+| [Writes and transactions](#writes-and-transactions) | 9 | 40 | 11 | 3 | 1 | 5 | 7 | 6 |  |
 | [Repeats of writes](#repeats-of-writes) | 6 | 7 | 18 | 1 |  | 4 |  | 6 |  |
 | [Queries](#queries) | 11 | 8 | 7 | 7 | 25 | 12 | 2 | 2 |  |
 | [Views, builds and replaces](#views-builds-and-replaces) | 14 | 9 | 10 | 14 |  | 6 | 4 | 1 |  |
@@ -311,6 +311,7 @@ Each entry tells how a bug showed, its cause, its fix and its test. The areas an
 - [A pause gave a `COMMIT` the code of a cancel](commit-is-canceled-by-a-pause.md)
 - [`COMMIT` reports success, and has saved nothing](commit-succeeds-with-nothing.md)
 - [A fault tells a transaction that its new table was dropped](fault-calls-a-new-table-dropped.md)
+- [A large write is told a later version than the one in which it shows](large-write-is-told-a-later-version.md)
 - [A request succeeded without its first `INSERT`](rebinding-drops-an-earlier-insert.md)
 - [A `COMMIT` fails with `40001`, and its `DELETE` is saved](refused-commit-leaves-a-tombstone.md)
 
