@@ -19,5 +19,7 @@ The new test found the same gap for a `NOT NULL` or a `CHECK` on the rows that a
 **Cost.** Such an error waits for one more sync, and a named `INSERT` of a query checks its cells twice. A corrected statement under the same key now gets `22023`, as the guide has always said.
 
 **What is left.** An `UPDATE` or `DELETE` that is too large for one read registers before it reads its pages. After a failure there, the shards refuse all repeats, but with `22023` and not the first error. `LargeWritesTest` checks that they change nothing. To register later would let a stage begin under a name that may be another request's.
+Two tries that run at once can also get two errors, if the row fails only the one that registers second. That one asks the shards, which then refuse the first with `22023`, and no error is kept.
+Later repeats get one or the other, by the row as it is then. Nothing is saved. A later tester (a model) found this, and its test is `racing_tries_get_two_errors`.
 
 **Test.** `FailedRepeatsTest.oneWhoseSearchHasFailedGetsThatErrorThoughTheRowIsCorrected`.
