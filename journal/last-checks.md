@@ -2,6 +2,36 @@
 
 All ran once each, on one machine of 32 cores.
 
+## Upgrades, the README and the open bugs, at `32fb85607`
+
+An independent tester (a model) ran these on four cores. The README's commands ran at `ef34d43f8`, which has the same code.
+
+**Released formats.** CI opens stored folders of formats 4 to 8, and restores old backups. Here each release was built from its commit, and ran three nodes with three tables of 18,907 rows, six views, two users with grants, and a named write.
+It was stopped, and today's code opened its folders. All rows and users were compared. Then rows were corrected and deleted, and each materialized view was compared with its query.
+
+| format | folders | backup, restored into a new cluster |
+|---|---|---|
+| 4 | Whole. Grants now hold without credentials, and the named write's repeat gets `72000` and counts once. The changelog says both | that release has none |
+| 5, 6 | whole | those have none |
+| 7, 8 | whole | whole |
+
+The changelog has a section for each release from 0.5 on, and these upgrades needed no step that it lacks. They had no connectors, retention or credentials.
+
+**The README.** In a fresh clone, `demo`, `package`, `cluster start`, the SQL example with its subscription, `sql`, the console's address, `cluster stop` and a restart all worked, on other ports than the default.
+The package's demo ran outside the checkout with only `PATH` and `HOME` set. Both demos' answers were right. Maven's downloads were already cached.
+
+**Open bugs.** Each of the 44 tests in `testing/known-issues/bugs/` has a line in the [known issues](../docs/known-issues.md), and each test that is named there exists. They were not run.
+**The goal of a test for each open bug is missed:** 19 more lines are under [With no test](../docs/known-issues.md#with-no-test).
+
+| they need | lines with no test |
+|---|---|
+| many machines, a large history or a long run | falling behind with 10 million cards; 800 nodes; one core with a long history; the planner's long moves; machines that are short of CPU; a bulk load with spares; rare long waits; the generator's heap |
+| a way to bring them about | a wrong cause in a `40003`; an internal error; checkpoints that wait for room; a subscriber that stands still; the log's wait for an intact node; a heap that fills outside the limit |
+| only to be written, it seems | a repeat's `22023` after a search in pages, which `LargeWritesTest` reaches and allows; a replace's first subscriber; a late refusal during an upgrade's rebuild; a sink under row security; very unequal heaps |
+
+The bugs' entries have no common mark for being open, so they were searched for words such as "not fixed" and "left". Two called a bug open that had been fixed, and now say so.
+Many entries of fixed bugs end with a limit that is left, and those were not all traced to the manual. One says that [a swap of two keys that Connect sends again](bugs/changed-key-loses-or-swaps-values.md) is still open. By reading, such repeats are now skipped while Kafka has their originals, which a user of placeholders vouches for. No test of that swap was found.
+
 ## At `cbb4ab63`
 
 Later commits change only tests and documents. The checkers are those of an independent tester (a model). Their clusters had four cores, on a busy machine.

@@ -1,6 +1,6 @@
 # A full node that is taken back stops deletes
 
-**Found by** an independent tester (a model) of guests and membership. It is not fixed.
+**Found by** an independent tester (a model) of guests and membership. It was [fixed later](recalled-full-node-fills-its-disk.md).
 
 **How it showed.** One of four nodes was out for its small disk, and another died. The first was taken back, and a `DELETE` of one row got `53100`. In three later runs it was worse: the disk had 3 MB or less left, and the cluster had no majority. In the run whose log was read, the node had written its last 30 MB in half a second, and stopped.
 

@@ -12,4 +12,4 @@
 
 **Cost.** Such rows are decoded in each merge.
 
-**Left.** The node lives, but at that heap the `COPY` is refused with `53200`, in 2 of 2 runs, where the manual promises that it is saved. Tables' own merges still keep such runs apart: joining them was not tried, since a merge that is too large would come back after each restart.
+**Left at first,** until its test passed at `46e5bfd05`. The node lives, but at that heap the `COPY` is refused with `53200`, in 2 of 2 runs, where the manual promises that it is saved. Tables' own merges still keep such runs apart: joining them was not tried, since a merge that is too large would come back after each restart.
