@@ -19,8 +19,9 @@ The changelog has a section for each release from 0.5 on, and these upgrades nee
 
 **The README.** In a fresh clone, `demo`, `package`, `cluster start`, the SQL example with its subscription, `sql`, the console's address, `cluster stop` and a restart all worked, on other ports than the default.
 The package's demo ran outside the checkout with only `PATH` and `HOME` set. Both demos' answers were right. Maven's downloads were already cached.
+`test --quick` was not seen to its end. On four cores it was stopped after 9 minutes, still in the first of its three suites, with 137 classes passed and none failed.
 
-**Open bugs.** Each of the 44 tests in `testing/known-issues/bugs/` has a line in the [known issues](../docs/known-issues.md), and each test that is named there exists. They were not run.
+**Open bugs.** Each of the 44 tests in `testing/known-issues/bugs/` has a line in the [known issues](../docs/known-issues.md), and each test that is named there exists. They were not run. That also holds for the three that were added by `8ed25981f`.
 **The goal of a test for each open bug is missed:** 19 more lines are under [With no test](../docs/known-issues.md#with-no-test).
 
 | they need | lines with no test |
