@@ -221,5 +221,5 @@ The tasks were cut off at 150 s, so `shorten` was not judged. The retention took
 
 - **Reads stop nothing now,** and steady expiry is within its 500 ms. That stretch was two minutes and not twenty, and had no burst. A node had 7.6 GB then, which is about 190 B a payment on three nodes.
 - **Builds still show.** Only `filter` stayed within 1.5 times the steady p99. We have not explained why `since`, which reads little, made results 5 s late.
-- **A killed owner** made results up to 2.2 s late, where the goal is 1 and the release took 12. They were 2.4 s late again as it returned.
+- **A killed owner** made results up to 2.2 s late, where the goal is 1 and the release took 12. They were 2.4 s late again as it returned, and had been 1.8 s late with no fault 10 s earlier.
 - The cold start was left out, since it had [cost the tenth its check](cold-scans-and-drains.md#a-tenth-on-seven-real-machines).

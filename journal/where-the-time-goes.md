@@ -424,3 +424,35 @@ Results were already 1.3 s late from the replace's first steps when the nodes di
 Does the final code hold the main job itself, with a change of a query every 5 s, as the release's 3,562 ms had? The seeds are 70441 to 70443, and the kill and the window are as in the sixth run. Whatever it shows is reported beside that run.
 
 Thirty of the machines then answer another question, for which one machine has too few cores: do 30 nodes of four cores sustain the peak day's 4.5 million events a second?
+
+## What the seventh run showed
+
+**With changing queries it fell behind, so the main job is not met.** This was `4fb05ddba`, with `--scenario churn --change-every 5s`, and no flight recording. **Its answers were not checked:** the generator gave up when none of its last writes had been saved for 60 s. A new write took 1 s just after that, and we do not know what held those.
+
+| ms | p50 | p99 | p99.9 | most |
+|---|---|---|---|---|
+| revision to result | 2,468 | 64,448 | 77,696 | 210,048 |
+| acknowledgment | 1,370 | 64,832 | 78,656 | 142,720 |
+| a new view, until it was live | 33,152 | | | 305,408 |
+
+23% of the inputs were refused at least once. Of 61 changes, 25 were skipped, since too many were under way.
+
+1. The ramp has no changes, and its p99 was 1.0 to 1.5 s from 600,000 events/s on.
+2. With the full rate and the first changes, the oldest write was 4 to 9 s late. Four to ten builds ran at once, and the logs name the workers as the longest step of most slow epochs. Four nodes were voted out, and came back.
+3. After the kill the lag grew by a second each second until the load ended. No log of the 170 machines that we read has a routing term.
+
+**The run cannot tell the changes from the machines.** The hosts took 8% of the median machine, against 4% in the sixth run, which was 41% idle where this was 26%. The queries and the build differed too.
+The release held this scenario with 3,562 ms, on quieter hosts. We did not run it here, so today's code may well be worse at it. Our guess is that builds take the CPU that three runners need, on all three at once. They should give way first, and that is untried.
+
+We deleted the generators' traces by mistake before they were fetched, so the kill's own 10 s have no figure. The pool had refused to grow the earlier cluster past 500 machines, counting those that were given back, so this run had a new one of 208.
+
+## What the 30 showed
+
+**They did not sustain it.** The answers were right, with 3.6 million rows compared. Over 30 s the p50 and p99 were 26 and 44 s, and 1.9% of the inputs were refused. The nodes were new processes of `4fb05ddba`, with heaps of 11 GB and a machine each.
+
+```sh
+machine.sh generate run --rate 4500000 --batch 20ms --history 0 --seed 70452 --expect-faults --ramp 50s --warm-up 10s --for 30s
+```
+
+They were already 20 s late at 1.8 million events/s, in a ramp that was too steep for cold code, and never made that up. So the run does not show their highest rate.
+An event took 23 µs of CPU. At that cost 4.5 million need 104 of the 120 cores, before the tunnels take theirs.
