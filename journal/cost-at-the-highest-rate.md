@@ -1,7 +1,7 @@
 # What an event costs at the highest rate
 
 This was a third try at 1.4 times the events for each core of `5a00cb2b`, after [other stores](store-the-row-fold-later.md) and [the profile at low rates](what-is-left-of-an-event.md).
-**The goal is missed.** The highest rate is the same under the full set, and 1.19 times as high in the sixth hour. No store was redesigned.
+**The goal is missed.** The highest rate is the same under the full set, and 1.19 times as high in the sixth hour. No store was redesigned. [Later runs on warm code](last-comparisons-of-format-9.md) showed that the 1.19 was the release's cold start, and no gain.
 
 ## The highest rate
 

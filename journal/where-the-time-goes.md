@@ -441,7 +441,7 @@ Thirty of the machines then answer another question, for which one machine has t
 2. With the full rate and the first changes, the oldest write was 4 to 9 s late. Four to ten builds ran at once, and the logs name the workers as the longest step of most slow epochs. Four nodes were voted out, and came back.
 3. After the kill the lag grew by a second each second until the load ended. No log of the 170 machines that we read has a routing term.
 
-**The run cannot tell the changes from the machines.** The hosts took 8% of the median machine, against 4% in the sixth run, which was 41% idle where this was 26%. The queries and the build differed too.
+**The run cannot tell the changes from the machines.** The hosts took 8% of the median machine, against 4% in the sixth run, which was 41% idle where this was 26%. The queries differed too, and the builds hardly did.
 The release held this scenario with 3,562 ms, on quieter hosts. We did not run it here, so today's code may well be worse at it. Our guess is that builds take the CPU that three runners need, on all three at once. They should give way first, and that is untried.
 
 We deleted the generators' traces by mistake before they were fetched, so the kill's own 10 s have no figure. The pool had refused to grow the earlier cluster past 500 machines, counting those that were given back, so this run had a new one of 208.
