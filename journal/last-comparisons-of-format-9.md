@@ -180,3 +180,46 @@ Changing views had `make_unlike.py --seed 120411`, and
 | 120412 | 0.9 | 1,362 | 1,039/**2,668** | 13, 67 | 5.0, 12.0 s | 11.5, 12.4 s |
 | 120413 | 0.9 | 2 | 260/566 | 9, 68 | 11.1, 14.7 s | 14.4, 15.9 s |
 | 120414 | 0.9 | 1 | 240/566 | 9, 68 | 0.7, 14.7 s | 13.0, 13.6 s |
+| 120412 | 0.8 | 336 | 13,432/**16,896** | 63, 27 | 3.6, 6.3 s | 4.7, 6.2 s |
+| 120413 | 0.8 | 347 | 6,040/**12,568** | 19, 55 | 8.6, 12.8 s | 3.3, 14.5 s |
+| 120414 | 0.8 | 291 | 8,784/**13,304** | 60, 13 | 2.9, 4.9 s | 3.7, 4.8 s |
+
+The manual had an earlier run with 5 of 104 changes skipped, so I suspected a regression and ran 0.8 afterwards, on another and busier machine.
+It ended 10 s behind each time, while 0.9 kept results fresh and let its builds wait. The machines differed, so this settles nothing.
+
+## Flink, Kafka and what ran out of time
+
+`8b76b636` has the final code. Up to five series shared the machine, and each turn was cut off at 140 s. The host's waits were 336, 347 and 291 in the turns of the first three rows' Flink, and 157, 580 and 196 in the others.
+Seeds were 120421 to 120423, and heaps 18 GiB. Nexmark's two sides ran apart, as `peers --dunlin-rate 0` and `dunlin nexmark --nodes 3 --cores-per-node 1`. The three queries had `--cards 200000 --history 0`.
+
+| events for a CPU-second | Flink alone | with Kafka | Dunlin |
+|---|---|---|---|
+| three queries, 100,000/s | 57,061, 47,316, 49,892 | 37,390, 32,664, 33,712 | cut off, 25,758, 28,523 |
+| q4, 200,000/s | 213,389, 184,967, 200,867 | 83,954, 88,997, 102,005 | 33,557, 33,789, 43,234 |
+| q5 | cut off, 233,504, 258,161 | cut off, 88,163, 103,696 | 72,674, 59,701, 67,889 |
+| q6 | 199,920, 183,075, 183,435 | 98,648, 90,726, 93,270 | 73,611, 64,767, 64,288 |
+| q7, where Flink ended 3.8 s behind | 205,513, cut off, 181,822 | 100,342, cut off, 83,473 | cut off |
+
+Both sides are well below [longer runs](cost-at-the-highest-rate.md#beside-flink) on Nexmark, and q4 was the first query of new processes. The goal's rate of 400,000 was tried once, for q5 with epochs of 200 ms. Flink with Kafka had 137,359, and Dunlin's side was cut off.
+Under the first 3, 10 and 30 queries of the full set at 100,000 events/s, Flink with Kafka had 47,939, 41,306 and 25,045, in one run each of 12 s after 20. Thirty at 50,000 had 24,798.
+
+`mvn -pl testing/connectors -am test -Dtest=KafkaSpeed -Dsurefire.failIfNoSpecifiedTests=false -Drecords=500000` had four cores for its nodes and brokers. That is a quarter of its usual records, so its rates do not compare with earlier ones. 0.8 was not run.
+
+| thousand records/s | first pass | second pass, which the manual has |
+|---|---|---|
+| JSON source | 36, 33, 32 | 185, 128, 141 |
+| Avro source | 60, 40, 50 | 89, 74, 70 |
+| Debezium source | 64, 48, 42 | 53, 44, 47 |
+| JSON sink | 92, 79, 97 | 189, 114, 136 |
+| Avro sink | 107, 77, 81 | 177, 121, 118 |
+
+`stalls.py --warm-up 30 --seconds 10 --phases quiet,pause-random,kill-owner` ran again, on 0.9 alone. Its quiet phase was still the worst, so the short warm-up was not the whole cause, and the goal of 1.5 times has no yardstick here.
+
+| seed | quiet | random pauses | kill | the latest of all, in the kill |
+|---|---|---|---|---|
+| 120361 | 353, 374 | 219, 278 | 337, 391 | 680 |
+| 120362 | **3,546,** 2,715 | 339, 338 | 351, 408 | 1,195 |
+| 120363 | 703, 803 | 244, 301 | 636, 546 | 1,122 |
+
+**Not measured.** I had packed the turns too tightly. `dunlin interfaces` with 500,000 rows and `storm.py` were cut off in all three, before any figure. `definitions.py` got through only 300 views, where a change took 46 to 70 at p50 and 313 at most.
+Never started were PostgreSQL subscriptions, `backup_scaling.py`, indexes, the disk's use under a retention, and a million events/s. One run of `lookups.py --nodes 5 --cores-per-node 4 --rate 420000 --trees 0` at `d272b27a`, on 16 cores, had 8/21 for an administrator and 9/38 for a user.
