@@ -336,6 +336,7 @@ The last column says what of an entry has been replaced, and where to read on.
 | [promises-checked-under-takeover](promises-checked-under-takeover.md) | The promises on real nodes while leaders are paused | |
 | [changed-tests-of-takeover](changed-tests-of-takeover.md) | Which tests became looser with log first and takeover | |
 | [promises-checked-on-starved-machines](promises-checked-on-starved-machines.md) | The promises under lagging runners, replays, relays and lost syncs, and new operators across an upgrade | |
+| [promises-checked-at-the-end-of-format-9](promises-checked-at-the-end-of-format-9.md) | The promises on the final code, with lost rounds, starved owners and isolated errors, and three faults that stay open | |
 | [changed-tests-on-starved-machines](changed-tests-on-starved-machines.md) | A second look at the tests that this work changed | |
 | [changed-tests-at-the-end-of-format-9](changed-tests-at-the-end-of-format-9.md) | Which of the last changes to tests were looser than needed | |
 | [longer-runs](longer-runs.md) | What more seeds of each seeded test found | |
